@@ -87,8 +87,7 @@ public final class CopyJobCluster {
                 .writeTo("unkeyed-out", Guarantee.unordered().exactlyOnce());
           },
           Map.of());
-  private static final List<Peer> SERVERS =
-      List.of(new Peer("a", 1), new Peer("b", 1), new Peer("c", 1));
+  static final List<Peer> SERVERS = List.of(new Peer("a", 1), new Peer("b", 1), new Peer("c", 1));
 
   /** So small that a few hundred lines exercise refusals, blocks, eviction and snapshots. */
   private static final SourceSettings SOURCE_SETTINGS = new SourceSettings(2_000, 300);

@@ -126,7 +126,7 @@ class SupersededOwnerTest {
       failurePattern = "first epoch")
   void newClientThatReachesOnlyAnIsolatedServerStartsWithCurrentRoutes() {
     SimulatedProcess superseded = supersedeOwner();
-    client.connection().getDirectory().getServers().stream()
+    CopyJobCluster.SERVERS.stream()
         .filter(server -> !server.equals(superseded.getAddress()))
         .forEach(
             server ->
@@ -134,7 +134,7 @@ class SupersededOwnerTest {
     client
         .connection()
         .getLoop()
-        .schedule(SECONDS.toNanos(10), cluster.simulator.getNetwork()::heal);
+        .schedule(SECONDS.toNanos(60), cluster.simulator.getNetwork()::heal);
 
     assertThat(fetchFirstEpoch(client)).as("first epoch").isEqualTo(2);
   }
