@@ -6,8 +6,11 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
@@ -21,24 +24,48 @@ public record ClusterLayout(int nodeCount, int machineCount, int basePort) {
   private static final int MAX_NODE_COUNT = 2000;
   private static final int MAX_PORT_ATTEMPTS = 100;
 
+  /** Outlasts a node's start. Permanent reservations would leave no range for a large cluster. */
+  private static final int RESERVATION_SECONDS = 30;
+
   public ClusterLayout {
     checkRange("nodes", nodeCount, MAX_NODE_COUNT);
     checkRange("machines", machineCount, nodeCount);
     checkRange("base port", basePort, 65_536 - PORTS_PER_NODE * nodeCount);
   }
 
-  /** Returns a layout on a random range of ports that are free now. */
+  /**
+   * Returns a layout on a random range of ports that are free now. No other call, in any process,
+   * returns one of them while the nodes start.
+   */
   public static ClusterLayout withFreePorts(int nodeCount, int machineCount) {
     checkRange("nodes", nodeCount, MAX_NODE_COUNT);
     int portCount = PORTS_PER_NODE * nodeCount;
     PortRange ports = PortRange.chooseListeningRange(PortRange.readEphemeralRange(), portCount);
-    return ThreadLocalRandom.current()
-        .ints(MAX_PORT_ATTEMPTS, 0, ports.countPorts() - portCount + 1)
-        .mapToObj(offset -> new ClusterLayout(nodeCount, machineCount, ports.first() + offset))
-        .filter(layout -> layout.findUsedPort().isEmpty())
-        .findFirst()
-        .orElseThrow(
-            () -> new IllegalStateException("no free port range for " + nodeCount + " nodes"));
+    for (int attempt = 0; attempt < MAX_PORT_ATTEMPTS; attempt++) {
+      int offset = ThreadLocalRandom.current().nextInt(ports.countPorts() - portCount + 1);
+      ClusterLayout layout = new ClusterLayout(nodeCount, machineCount, ports.first() + offset);
+      if (layout.tryReservePorts()) {
+        return layout;
+      }
+    }
+    throw new IllegalStateException("no free port range for " + nodeCount + " nodes");
+  }
+
+  private boolean tryReservePorts() {
+    // Reserve first: findUsedPort binds each port briefly, which could fail another layout's node.
+    Optional<PortReservation> reservation =
+        PortReservation.tryReserve(
+            new PortRange(basePort, basePort + PORTS_PER_NODE * nodeCount - 1));
+    if (reservation.isEmpty()) {
+      return false;
+    }
+    if (findUsedPort().isPresent()) {
+      reservation.get().close();
+      return false;
+    }
+    CompletableFuture.delayedExecutor(RESERVATION_SECONDS, TimeUnit.SECONDS)
+        .execute(reservation.get()::close);
+    return true;
   }
 
   /** Returns the first port of this layout that another socket has bound. */
