@@ -2,8 +2,10 @@ package dev.gtflow.server.inspect;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -47,8 +49,14 @@ public final class StateService {
 
   /** A class of its own, since a mapper takes long to create and most nodes never need it. */
   private static final class Json {
+    // A map's keys are field names, so their length, number and hash codes are arbitrary.
     static final ObjectMapper MAPPER =
-        new ObjectMapper()
+        new ObjectMapper(
+                JsonFactory.builder()
+                    .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+                    .streamReadConstraints(
+                        StreamReadConstraints.builder().maxNameLength(Integer.MAX_VALUE).build())
+                    .build())
             .enable(
                 DeserializationFeature.FAIL_ON_TRAILING_TOKENS,
                 DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY);

@@ -73,6 +73,16 @@ class StateToolsTest {
   }
 
   @Test
+  void acceptsALongMapKey() {
+    AdminCluster cluster = deployJob(Codecs.STRING, "a");
+    String labels = "\"labels\":{\"" + "k".repeat(60_000) + "\":\"value\"}";
+
+    setState(cluster, "a", getState(cluster, "a").replace("\"labels\":null", labels));
+
+    assertThat(getState(cluster, "a")).contains(labels);
+  }
+
+  @Test
   void findsTheKeyOfACustomTextCodec() {
     Codec<String> codec =
         new Codec<>() {
