@@ -12,7 +12,7 @@
 2. A rename at the same index took precedence over a move. A model reviewer then changed `Charge(id, cents)` to `Charge(region, cents, Header(id))`, and a selector of `region` passed.
 
 **Still open.** A moved key field needs `--allow-regrouping`, which keeps the state of unchanged keys.
-The selector of `region` also passes without either attempt, since `region` counts as the renamed `id`. The schemas cannot distinguish that from a valid rename.
+The selector of `region` is [now refused](bug-added-field-taken-for-renamed.md).
 
-**Tests.** In `EventTimeUpgradeTest`: `refusesAChangedKeyFromAMovedField`, `anUnderivableKeyFieldKeepsItsStateWithAnAllowedRegrouping`, and the known issues
-`aMovedKeyFieldNeedsNoRegrouping` and `refusesAKeyFromAFieldAddedAtTheIndexOfAMovedKeyField`.
+**Tests.** In `EventTimeUpgradeTest`: `refusesAChangedKeyFromAMovedField`, `anUnderivableKeyFieldKeepsItsStateWithAnAllowedRegrouping`, and the known issue
+`aMovedKeyFieldNeedsNoRegrouping`.

@@ -6,7 +6,7 @@
 
 **Cause.** A match by name overrode the rename at the field's index.
 
-**Fix.** The matching of moved fields is reverted, so the rename holds as before. Preferring the rename only if both readings fit was a failed attempt.
+**Fix.** The matching of moved fields is reverted. If both readings fit, [neither is assumed](bug-added-field-taken-for-renamed.md). Preferring the rename only if both readings fit was a failed attempt.
 
 **Cost.** Moving a key field needs `--allow-regrouping`.
 

@@ -15,14 +15,26 @@ class SampleConversionTest {
 
   private record RenamedCharge(String customerId, long cents, Product product) {}
 
+  private record ProductCharge(String id, long cents, Product product) {}
+
   private record Customer(String region, String id) {}
 
   private record WrappedCharge(Customer id, long cents) {}
 
   @Test
-  void aRenamedFieldIsNotTakenForANestedNamesake() {
+  void aFieldThatMayBeRenamedOrMovedGetsPlaceholders() {
     assertThat(convertSample(Codecs.ofRecord(RenamedCharge.class)))
-        .isEqualTo(new RenamedCharge("c", 5, new Product("1")));
+        .isEqualTo(new RenamedCharge("1", 5, new Product("1")));
+  }
+
+  @Test
+  void aRenamedFieldKeepsItsValueBesideAnExistingNamesake() {
+    assertThat(
+            convertSample(
+                Codecs.ofRecord(ProductCharge.class),
+                new ProductCharge("c", 5, new Product("p")),
+                Codecs.ofRecord(RenamedCharge.class)))
+        .isEqualTo(new RenamedCharge("c", 5, new Product("p")));
   }
 
   @Test
@@ -32,8 +44,11 @@ class SampleConversionTest {
   }
 
   private static <T> T convertSample(Codec<T> to) {
-    Codec<Charge> from = Codecs.ofRecord(Charge.class);
-    byte[] sample = from.encode(new Charge("c", 5));
+    return convertSample(Codecs.ofRecord(Charge.class), new Charge("c", 5), to);
+  }
+
+  private static <F, T> T convertSample(Codec<F> from, F record, Codec<T> to) {
+    byte[] sample = from.encode(record);
     byte[] converted =
         new SchemaResolver(MigrationRules.NONE)
             .resolveSamples("stage", from.getSchema(), to.getSchema())

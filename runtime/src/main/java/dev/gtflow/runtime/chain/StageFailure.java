@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 /** A stage threw. The chain's state is then partly updated, and must never be checkpointed. */
 public final class StageFailure extends RuntimeException {
   private static final long serialVersionUID = 1;
-  private static final String REFUSAL_PREFIX = "the upgrade regroups records: ";
+  private static final String REFUSAL_PREFIX = "the upgrade does not suit the state: ";
   private static final int MAX_TEXT_LENGTH = 1000;
   private static final int MAX_CAUSE_COUNT = 20;
   private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}]");

@@ -43,22 +43,21 @@ final class UpstreamProducers {
           // A final time after the old start shows that the producer has a mark beyond it.
           if (storedEntries.getOrDefault(subject, Long.MAX_VALUE) >= finalMillis
               && producer.startMillis < finalMillis) {
-            throw new StageFailure(
-                stageName,
-                "(none)",
-                new IllegalStateException(describeRefusal(producer, finalMillis)));
+            throw createRefusal(producer, finalMillis);
           }
         });
   }
 
-  private static String describeRefusal(Producer producer, long finalMillis) {
-    Instant time = Instant.ofEpochMilli(finalMillis);
-    return "the upgrade adds producer \"%s\" to stage \"%s\", but "
-            .formatted(producer.name, producer.progressStageName)
-        + (finalMillis == Long.MAX_VALUE
-            ? "all producers have ended and all results are final; deploy a new job"
-            : "the results before %s are final; add it as \"%s from TIME\" with that or a later time"
-                .formatted(time, producer.name));
+  private static StageFailure createRefusal(Producer producer, long finalMillis) {
+    String change =
+        "it adds producer \"%s\" to stage \"%s\", but "
+            .formatted(producer.name, producer.progressStageName);
+    return finalMillis == Long.MAX_VALUE
+        ? StageFailure.createRefusal(
+            change + "all producers have ended and all results are final", "Deploy a new job")
+        : StageFailure.createRefusal(
+            change + "the results before %s are final".formatted(Instant.ofEpochMilli(finalMillis)),
+            "Add it as \"%s from TIME\" with that or a later time".formatted(producer.name));
   }
 
   private void addProducers(LoadedJob job, String upstreamName, Set<String> visitedNames) {

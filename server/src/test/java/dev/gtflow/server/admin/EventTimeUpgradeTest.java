@@ -228,13 +228,23 @@ class EventTimeUpgradeTest {
     sendCharges("c%d ", 100);
 
     assertRefusal(
-        createOptions(Map.of("layout", newLayout, "stripsKeys", "true")), "--allow-regrouping");
+        createOptions(Map.of("layout", newLayout, "stripsKeys", "true")),
+        "whose records now get the key");
   }
 
   @Test
   @KnownIssue(
       title = "A key selector that changes only a few keys can pass unnoticed",
       failurePattern = "Expecting code to raise a throwable")
+  void refusesAKeyFromAFieldAddedAtTheIndexOfAMovedAndRenamedKeyField() {
+    cluster.awaitResult(cluster.deployJob(Map.of("layout", "minimal")));
+    sendCharges("c%d", 100);
+
+    assertRefusal(
+        createOptions(Map.of("layout", "payer", "keysByGateway", "true")), "--allow-regrouping");
+  }
+
+  @Test
   void refusesAKeyFromAFieldAddedAtTheIndexOfAMovedKeyField() {
     cluster.awaitResult(cluster.deployJob(Map.of("layout", "minimal")));
     sendCharges("c%d", 100);
@@ -252,6 +262,9 @@ class EventTimeUpgradeTest {
     cluster.awaitResult(cluster.deployJob(Map.of("layout", oldLayout)));
     sendCharges("c%d ", 100);
 
+    assertRefusal(
+        createOptions(Map.of("layout", newLayout, "stripsKeys", "true")),
+        "whose records now get the key \"c");
     upgradeJob(createOptions(Map.of("layout", newLayout)));
 
     sendCharges("c%d ", 400);
@@ -492,10 +505,9 @@ class EventTimeUpgradeTest {
     cluster.awaitResult(cluster.deployJob(Map.of()));
     sendMark("2027-02-01T00:00:00Z");
 
-    assertThatThrownBy(
-            () ->
-                upgradeJob(createOptions(Map.of("isReordered", "true", "gateways", "north,west"))))
-        .hasMessageContaining("the results before 2027-02-01T00:00:00Z are final");
+    assertRefusal(
+        createOptions(Map.of("isReordered", "true", "gateways", "north,west")),
+        "the results before 2027-02-01T00:00:00Z are final");
   }
 
   private static int computePartition(String key) {

@@ -15,6 +15,7 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.format.RecordFormat;
 import dev.gtflow.api.library.EventWindows;
 import dev.gtflow.api.library.WindowAggregate;
+import dev.gtflow.api.library.Windows;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.IdleTimer;
 import dev.gtflow.api.operator.KeyedContext;
@@ -48,6 +49,8 @@ final class InvoiceJob implements Job {
   record Header(String customer) {}
 
   record HeaderCharge(String gateway, Instant time, long cents, Header header) {}
+
+  record PayerCharge(String gateway, Instant time, long cents, String payer) {}
 
   record Identifier(String value) {}
 
@@ -130,6 +133,12 @@ final class InvoiceJob implements Job {
                   Codecs.ofRecord(MinimalCharge.class),
                   stored -> new Charge("north", stored.customer, stored.time, stored.cents),
                   charge -> new MinimalCharge(charge.customer, charge.time, charge.cents)),
+          "payer",
+              Codecs.ofConverted(
+                  Codecs.ofRecord(PayerCharge.class),
+                  stored -> new Charge(stored.gateway, stored.payer, stored.time, stored.cents),
+                  charge ->
+                      new PayerCharge(charge.gateway, charge.time, charge.cents, charge.customer)),
           "header",
               Codecs.ofConverted(
                   Codecs.ofRecord(HeaderCharge.class),
@@ -179,6 +188,10 @@ final class InvoiceJob implements Job {
             : selectKey.compose(Charge::customer);
     if (parameters.getBoolean("usesClock", false)) {
       defineClockReminders(pipeline, selectKey);
+      return;
+    }
+    if (parameters.getBoolean("usesIdleWindows", false)) {
+      defineIdleWindows(pipeline, selectKey);
       return;
     }
     KeyedEventFlow<String, Charge, ?> charges =
@@ -282,6 +295,30 @@ final class InvoiceJob implements Job {
             context -> new Reminder(context, context.getEmitter(output), Duration.ofMinutes(1)),
             output)
         .get(output)
+        .keyBy(CUSTOMER, selectKey.compose(Invoice::customer))
+        .process("forward", byCustomer, context -> context.getEmitter(output)::emit, output)
+        .get(output)
+        .writeTo("invoices", byCustomer);
+  }
+
+  private static void defineIdleWindows(Pipeline pipeline, UnaryOperator<String> selectKey) {
+    var byCustomer = Guarantee.orderedBy(CUSTOMER).exactlyOnce();
+    Output<Invoice> output = Output.of("invoices", Invoice.class);
+    pipeline
+        .readLines("lines", Key.ofString("line"), ',', 0)
+        .map("parse", Codecs.ofRecord(Invoice.class), line -> new Invoice(line.toString(), 1))
+        .keyBy(CUSTOMER, selectKey.compose(Invoice::customer))
+        .commitArrivalOrder("arrival")
+        .aggregateWindows(
+            "count",
+            Windows.ofTumbling(Invoice::cents, Duration.ofHours(1), Duration.ofMinutes(1)),
+            new WindowAggregate<String, Invoice, Long, Invoice>(
+                Codecs.LONG,
+                0L,
+                (count, invoice) -> count + 1,
+                Codecs.ofRecord(Invoice.class),
+                (customer, window, count) -> new Invoice(customer, count)))
+        .map("tax", Codecs.ofRecord(Invoice.class), invoice -> invoice)
         .keyBy(CUSTOMER, selectKey.compose(Invoice::customer))
         .process("forward", byCustomer, context -> context.getEmitter(output)::emit, output)
         .get(output)

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -33,6 +34,9 @@ public final class SchemaResolver {
   private String subject = "";
   private boolean isSink;
   private boolean usesPlaceholders;
+
+  /** Tests whether a field that its record has lost appears elsewhere in a sample's new schema. */
+  private Predicate<Schema.Field> mayHaveMoved = field -> false;
 
   /** Counts the conversions that can make different values equal. */
   private int mergeCount;
@@ -144,10 +148,12 @@ public final class SchemaResolver {
 
   /**
    * Returns a converter for samples of a channel, whose type may change without any rule. A field
-   * that cannot be derived gets a placeholder, and one may be renamed at its index.
+   * that cannot be derived gets a placeholder, and one may be renamed at its index, unless it may
+   * have moved to another record instead.
    */
   public ValueConverter resolveSamples(String newSubject, Schema from, Schema to) {
     usesPlaceholders = true;
+    mayHaveMoved = field -> countFields(to, field) >= countFields(from, field);
     if (from.isByteSequence() && !to.isByteSequence()) {
       return (source, target) -> {
         Codecs.TEXT.readRecord(source);
@@ -335,7 +341,10 @@ public final class SchemaResolver {
     for (Schema.Field field : from.fields()) {
       String path = "field " + from.name() + "." + field.name();
       int index = newNames.indexOf(mapName(from, to, field.name(), newNames));
-      if (index < 0 && usesPlaceholders && isAddedField(from, to, fields.size())) {
+      if (index < 0
+          && usesPlaceholders
+          && isAddedField(from, to, fields.size())
+          && !mayHaveMoved.test(field)) {
         index = fields.size();
       }
       if (index < 0) {
@@ -404,6 +413,20 @@ public final class SchemaResolver {
       value.writeUnsigned(0);
     }
     return value.toByteArray();
+  }
+
+  /** Counts the fields at any depth that have the name and kind of {@code expected}. */
+  private static int countFields(Schema schema, Schema.Field expected) {
+    int count = 0;
+    for (Schema.Field field : schema.fields()) {
+      if (schema.kind() == Schema.Kind.RECORD
+          && field.name().equals(expected.name())
+          && field.schema().kind() == expected.schema().kind()) {
+        count++;
+      }
+      count += countFields(field.schema(), expected);
+    }
+    return count;
   }
 
   private boolean isAddedField(Schema from, Schema to, int index) {
