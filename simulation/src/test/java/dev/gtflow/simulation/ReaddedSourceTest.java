@@ -77,18 +77,34 @@ class ReaddedSourceTest {
   }
 
   @Test
+  void sourceReaddedByThePreviousReleaseRefusesOnlyRepeatsOfEarlierRecords() {
+    readdSourceAtLevel2();
+
+    for (int round = 0; round < 3; round++) {
+      assertThatThrownBy(() -> waitFor(postLines("gateway", 0, "a\nb")))
+          .hasMessageContainingAll("added again", "new producer id", "replay=true");
+      assertThatThrownBy(() -> waitFor(postLines("gateway", 1, "b\nc")))
+          .hasMessageContaining("added again");
+      waitFor(postLines("gateway", 2, "c"));
+      waitFor(postLines("gateway-2", 0, "a\nb"));
+      waitFor(job.startChange(ChangeJob.Action.STOP));
+      waitFor(job.startChange(ChangeJob.Action.RESUME));
+    }
+    job.flushChannels();
+
+    assertThat(job.readSink("in-out", Codecs.STRING)).containsExactlyInAnyOrder("a", "b", "c");
+  }
+
+  @Test
   @KnownIssue(
       title = "A source that the previous release added again can skip HTTP input",
-      failurePattern = "reloaded records")
+      failurePattern = "next sequence")
   void sourceReaddedByThePreviousReleaseForgetsItsHttpPositions() {
     readdSourceAtLevel2();
 
-    waitFor(postLines("gateway", 0, "a\nb"));
-    job.flushChannels();
-
-    assertThat(job.readSink("in-out", Codecs.STRING))
-        .as("reloaded records")
-        .containsExactlyInAnyOrder("a", "b");
+    assertThat(simulator.await(postLines("gateway", 0, ""), DeployedJob.TIMEOUT))
+        .as("next sequence")
+        .isZero();
   }
 
   @Test

@@ -13,7 +13,6 @@ import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
 import dev.gtflow.runtime.source.HttpProducerTable;
 import dev.gtflow.runtime.task.TaskContext;
@@ -51,6 +50,7 @@ final class RelayBuffer {
   private final TaskContext context;
   private final HttpProducerTable producers;
   private final RequestHistory history;
+  private final StalePositionGuard guard;
   private final TransferTable transfers;
   private final RelayOutbox outbox;
   private final MemoryBudget waitingMemory;
@@ -65,6 +65,7 @@ final class RelayBuffer {
       TaskContext context,
       HttpProducerTable producers,
       RequestHistory history,
+      StalePositionGuard guard,
       TransferTable transfers,
       RelayOutbox outbox,
       MemoryBudget waitingMemory) {
@@ -72,6 +73,7 @@ final class RelayBuffer {
     this.context = context;
     this.producers = producers;
     this.history = history;
+    this.guard = guard;
     this.outbox = outbox;
     this.waitingMemory = waitingMemory;
   }
@@ -218,6 +220,13 @@ final class RelayBuffer {
             call,
             stored,
             () -> call.response().completeExceptionally(createUnverifiableError(request)));
+      } else if (request.body().sequence() < nextSequence
+          && !request.isReplay()
+          && guard.mayPrecedeRemoval(request.producerId(), request.body().sequence())) {
+        confirmPosition(
+            call,
+            stored,
+            () -> call.response().completeExceptionally(createStalePositionError(request)));
       } else {
         admitRecords(call, records, stored);
       }
@@ -264,18 +273,15 @@ final class RelayBuffer {
     long overlapCount = stored.recordCount() - body.sequence();
     boolean hasNewRecords = overlapCount < body.recordCount();
     if (hasNewRecords) {
-      Bytes added = RecordCursor.skipRecords(body.records(), overlapCount);
+      NumberedRecords added =
+          new NumberedRecords(
+              stored.recordCount(),
+              (int) (body.recordCount() - overlapCount),
+              RecordCursor.skipRecords(body.records(), overlapCount),
+              body.isContinuation());
+      guard.addRequest(producerId, stored, added);
       producers.setPosition(
-          producerId,
-          history.addRequest(
-              producerId,
-              body.sequence(),
-              stored,
-              new NumberedRecords(
-                  stored.recordCount(),
-                  (int) (body.recordCount() - overlapCount),
-                  added,
-                  body.isContinuation())));
+          producerId, history.addRequest(producerId, body.sequence(), stored, added));
     }
     outbox.addRecords(producerId, body.sequence(), records, stored.recordCount());
     if (call.isBulk()) {
@@ -329,6 +335,16 @@ final class RelayBuffer {
                 request.producerId(),
                 request.body().sequence(),
                 remedy));
+  }
+
+  private static RequestException createStalePositionError(RelayRequest request) {
+    return new RequestException(
+        ProducerErrors.UNVERIFIABLE_REPEAT,
+        ("source \"%s\" was removed and added again before \"cluster finalize\", and producer \"%s\""
+                + " may have sent the records from sequence %s before the removal; if so, send them"
+                + " under a new producer id, and otherwise pass replay=true to skip them")
+            .formatted(
+                request.partition().sourceName(), request.producerId(), request.body().sequence()));
   }
 
   private static RequestException createUnverifiableError(RelayRequest request) {

@@ -1,5 +1,6 @@
 package dev.gtflow.server.relay;
 
+import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.protocol.cluster.ClusterView;
@@ -9,6 +10,7 @@ import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.host.TaskPlugin;
 import dev.gtflow.runtime.host.TaskRouter;
 import dev.gtflow.runtime.route.RouteService;
@@ -91,8 +93,12 @@ public final class RelayPlugin implements TaskPlugin {
     Map<String, HttpProducerTable> tables = new LinkedHashMap<>();
     for (JobEndpoints.Endpoint source :
         RouteService.describeEndpoints(context.getJob()).sources()) {
-      String sectionSuffix =
-          JobDefinitions.decodeDefinition(context.getJob()).getRelaySectionSuffix(source.name());
+      JobDefinition definition = JobDefinitions.decodeDefinition(context.getJob());
+      String sectionSuffix = definition.getRelaySectionSuffix(source.name());
+      boolean reusesSections = definition.listSourcesWithReusedSections().contains(source.name());
+      StalePositionGuard guard =
+          new StalePositionGuard(
+              () -> reusesSections && context.getFeatureLevel() >= FormatLevel.V3);
       RequestHistory history = new RequestHistory();
       HttpProducerTable producers =
           new HttpProducerTable(
@@ -102,7 +108,10 @@ public final class RelayPlugin implements TaskPlugin {
               metrics,
               archiveMemory.createShare(),
               history::listBoundaries,
-              history::removeProducer);
+              producerId -> {
+                history.removeProducer(producerId);
+                guard.removeProducer(producerId);
+              });
       context
           .getSourceQueue(source.name())
           .setUnreportedWait(
@@ -117,11 +126,15 @@ public final class RelayPlugin implements TaskPlugin {
               transfers,
               memory.createShare());
       context.addParticipant("relay-history/" + sectionSuffix, history);
+      if (reusesSections) {
+        context.addParticipant("relay-own-requests/" + sectionSuffix, guard);
+      }
       context.addParticipant("relay/" + sectionSuffix, outbox);
       tables.put(source.name(), producers);
       buffers.put(
           source.name(),
-          new RelayBuffer(context, producers, history, transfers, outbox, memory.createShare()));
+          new RelayBuffer(
+              context, producers, history, guard, transfers, outbox, memory.createShare()));
     }
     HttpProducerTable.addComponent(context, tables);
     context.addComponent(new Relay(buffers));

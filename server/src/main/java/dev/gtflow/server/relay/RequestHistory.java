@@ -228,6 +228,13 @@ final class RequestHistory implements CheckpointParticipant {
     return boundaries;
   }
 
+  /** Returns whether a retained request of the producer began at or before {@code sequence}. */
+  boolean coversSequence(String producerId, long sequence) {
+    ProducerHistory history = producers.get(producerId);
+    return history != null
+        && history.streamRows().anyMatch(row -> row.start().recordCount() <= sequence);
+  }
+
   void removeProducer(String producerId) {
     removeRows(producerId);
     removedIds.add(producerId);

@@ -1,0 +1,65 @@
+package dev.gtflow.server.relay;
+
+import dev.gtflow.protocol.ingest.StreamPosition;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
+import dev.gtflow.runtime.checkpoint.CheckpointSection;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Detects repeats of records that a removed source may have received. A source that was added again
+ * below format level 3 inherited its positions, so only later requests are known to be its own.
+ */
+final class StalePositionGuard implements CheckpointParticipant {
+  private final RequestHistory ownRequests = new RequestHistory();
+  private final BooleanSupplier isEnabled;
+
+  /** Writes and detects nothing until {@code isEnabled} returns true. */
+  StalePositionGuard(BooleanSupplier isEnabled) {
+    this.isEnabled = isEnabled;
+  }
+
+  /** Records that the source itself receives {@code added}, which begins at {@code start}. */
+  void addRequest(String producerId, StreamPosition start, NumberedRecords added) {
+    if (isEnabled.getAsBoolean()) {
+      ownRequests.addRequest(producerId, start.recordCount(), start, added);
+    }
+  }
+
+  boolean mayPrecedeRemoval(String producerId, long sequence) {
+    return isEnabled.getAsBoolean() && !ownRequests.coversSequence(producerId, sequence);
+  }
+
+  void removeProducer(String producerId) {
+    if (isEnabled.getAsBoolean()) {
+      ownRequests.removeProducer(producerId);
+    }
+  }
+
+  @Override
+  public boolean hasChanges() {
+    return ownRequests.hasChanges();
+  }
+
+  @Override
+  public CheckpointSection writeSection() {
+    return ownRequests.writeSection();
+  }
+
+  @Override
+  public void restoreSection(Bytes data) {
+    ownRequests.restoreSection(data);
+  }
+
+  @Override
+  public void beginSnapshot() {
+    if (isEnabled.getAsBoolean()) {
+      ownRequests.beginSnapshot();
+    }
+  }
+
+  @Override
+  public boolean isSnapshotComplete() {
+    return ownRequests.isSnapshotComplete();
+  }
+}
