@@ -10,6 +10,9 @@
 
 Using only that poll would be simpler, but `salvage` and the detection of old disks benefit from the marks that a read leaves. Idle timers, `flush` and backups still wait for the write.
 
+**Still open.** The tester's case still fails on real servers: `producers` printed nothing for 15 s, while reads worked. The probable cause is that no poll starts
+while a new segment waits for its publication, which needs a controller (`StripedLog.findFencingSegment`). A successor may have sealed either segment, so both would have to be polled.
+
 **Cost.** The first query after the disks fail waits about 1 s.
 
 **Tests.** `LogTest.confirmsOwnershipForQueriesWhileEveryWriteFails` and `fencesTheQueryOfASupersededOwnerWhileEveryWriteFails`.
