@@ -28,7 +28,7 @@ public final class HeapRecovery {
   private static final Duration THREAD_EXIT_TIMEOUT = Duration.ofMillis(500);
   private static final Duration COMPILATION_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration COLLECTION_INTERVAL = Duration.ofMillis(250);
-  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final long MAX_HEAP_BYTES = getAllocatableBytes();
   private static final long MAX_USED_BYTES = MAX_HEAP_BYTES / 100 * 93;
 
   /** In its other full collections, the serial collector leaves up to 5% of dead objects. */
@@ -212,6 +212,20 @@ public final class HeapRecovery {
 
   static long getUsedBytes() {
     return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+
+  /** The serial collector of JDK 24 and 25 counts a survivor space in which it never allocates. */
+  private static long getAllocatableBytes() {
+    long maxBytes = Runtime.getRuntime().maxMemory();
+    int jdkVersion = Runtime.version().feature();
+    if (jdkVersion != 24 && jdkVersion != 25) {
+      return maxBytes;
+    }
+    return maxBytes
+        - ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(pool -> pool.getName().equals("Survivor Space"))
+            .mapToLong(pool -> pool.getUsage().getMax())
+            .sum();
   }
 
   /** The JVM clears all soft references only before it refuses an allocation. */
