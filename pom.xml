@@ -44,6 +44,13 @@
     <slf4j.version>2.0.20</slf4j.version>
     <test.logLevel>error</test.logLevel>
     <excludedGroups>slow</excludedGroups>
+    <!-- Test classes run in parallel JVMs. Most use one thread, so a parallel collector would only
+         compete with the other JVMs. -->
+    <forkCount>0.7C</forkCount>
+    <argLine>-Xmx3g -XX:+UseSerialGC</argLine>
+    <!-- For modules whose tests start clusters of real processes, which need several cores each. -->
+    <test.processForkCount>0.2C</test.processForkCount>
+    <test.processArgLine>-Xmx3g</test.processArgLine>
   </properties>
 
   <dependencyManagement>
@@ -226,7 +233,7 @@
           <systemPropertyVariables>
             <org.slf4j.simpleLogger.defaultLogLevel>${test.logLevel}</org.slf4j.simpleLogger.defaultLogLevel>
             <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
-            <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
+            <jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database>
             <gtflow.projectDirectory>${maven.multiModuleProjectDirectory}</gtflow.projectDirectory>
           </systemPropertyVariables>
         </configuration>

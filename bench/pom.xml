@@ -11,6 +11,11 @@
   <artifactId>gtflow-bench</artifactId>
   <description>Fleet generator, checker and benchmarks.</description>
 
+  <properties>
+    <forkCount>${test.processForkCount}</forkCount>
+    <argLine>${test.processArgLine}</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.gtflow</groupId>

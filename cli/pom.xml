@@ -11,6 +11,11 @@
   <artifactId>gtflow-cli</artifactId>
   <description>Commands and the local launcher.</description>
 
+  <properties>
+    <forkCount>${test.processForkCount}</forkCount>
+    <argLine>${test.processArgLine}</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.gtflow</groupId>

@@ -11,6 +11,11 @@
   <artifactId>gtflow-system-tests</artifactId>
   <description>Fault tests on real processes.</description>
 
+  <properties>
+    <forkCount>${test.processForkCount}</forkCount>
+    <argLine>${test.processArgLine}</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.gtflow</groupId>

@@ -12,6 +12,11 @@
   <artifactId>gtflow-connector-tests</artifactId>
   <description>Tests the connectors against real servers. Apart, so that other builds need no broker.</description>
 
+  <properties>
+    <forkCount>${test.processForkCount}</forkCount>
+    <argLine>${test.processArgLine}</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.gtflow</groupId>

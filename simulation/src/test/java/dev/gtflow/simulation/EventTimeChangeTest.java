@@ -34,6 +34,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -41,6 +43,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Runs an event-time job with dead letters through random upgrades, migrations, repartitionings,
  * suspended tasks and crashes, and compares its invoices with a model.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class EventTimeChangeTest {
   record Charge(String gateway, String truck, long seconds, long id, long cents) {}
 

@@ -22,11 +22,14 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
  * Whole nodes on a network with costly frames and slow connection set-up. {@code
  * -DmachineCount=1000} runs the full size, which takes minutes and several GiB.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class LargeClusterTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(Long.getLong("timeoutSeconds", 30));
 

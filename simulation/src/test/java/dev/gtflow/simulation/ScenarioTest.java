@@ -7,9 +7,12 @@ import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Execution(ExecutionMode.CONCURRENT)
 class ScenarioTest {
   private static final Duration WARM_UP = Duration.ofSeconds(3);
   private static final Duration RESUME_TIMEOUT = Duration.ofSeconds(10);

@@ -8,7 +8,9 @@ import org.junit.jupiter.api.Test;
 class StorageSimulationTest {
   @Test
   void keepsReleasedEntriesAndResumesUnderRandomFaults() {
-    LongStream.range(0, Long.getLong("gtflow.seedCount", 1000)).forEach(StorageSimulation::runSeed);
+    LongStream.range(0, Long.getLong("gtflow.seedCount", 1000))
+        .parallel()
+        .forEach(StorageSimulation::runSeed);
   }
 
   @Test
