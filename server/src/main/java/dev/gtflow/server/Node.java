@@ -75,6 +75,7 @@ public final class Node {
   public Node(Environment environment, NodeSettings settings, ArtifactLoader artifactLoader) {
     this.settings = settings;
     Messenger messenger = new Messenger(environment);
+    messenger.registerMetrics(metrics);
     control = new ControlPlane(environment, messenger, metrics, settings.control());
     ClusterView cluster = control.getClusterView();
     FailureReporter failures = control.getFailureReporter();

@@ -57,6 +57,8 @@ final class SimulatedEndpoint implements Network {
   private long frameCount;
   private long sentByteCount;
   private long receivedByteCount;
+  private long writeCount;
+  private long readCount;
 
   SimulatedEndpoint(
       Simulator simulator,
@@ -137,6 +139,7 @@ final class SimulatedEndpoint implements Network {
     WireWriter frame = new WireWriter((int) Bytes.sumLengths(parts));
     parts.forEach(frame::writeRaw);
     sentByteCount += frame.getSize();
+    writeCount++;
     connection.queuedBytes = getUnflushedBytes(connection) + frame.getSize();
     connection.lastSendNanos = simulator.nowNanos();
     connection.lastArrivalNanos =
@@ -191,6 +194,16 @@ final class SimulatedEndpoint implements Network {
   @Override
   public long getReceivedByteCount() {
     return receivedByteCount;
+  }
+
+  @Override
+  public long getWriteCount() {
+    return writeCount;
+  }
+
+  @Override
+  public long getReadCount() {
+    return readCount;
   }
 
   long getFrameCount() {
@@ -252,6 +265,7 @@ final class SimulatedEndpoint implements Network {
           frameCount++;
           simulator.chargeTime(network.getReceiveCostNanos());
           receivedByteCount += frame.length();
+          readCount++;
           // A connection to another name is another socket, with a handshake of its own.
           Connection inbound = connections.get(outbound.localName);
           boolean isAccepted =

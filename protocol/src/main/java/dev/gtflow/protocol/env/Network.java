@@ -83,6 +83,11 @@ public interface Network {
 
   long getReceivedByteCount();
 
+  /** Returns the socket writes so far. The frames of one pass of the loop to one peer share one. */
+  long getWriteCount();
+
+  long getReadCount();
+
   /** Frees the socket to {@code peer}, if there is one. The next frame opens a new one. */
   default void closeConnection(Peer peer) {}
 }

@@ -4,6 +4,7 @@ import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.Network;
+import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.DisconnectCause;
 import dev.gtflow.protocol.net.DisconnectListener;
 import dev.gtflow.protocol.net.Futures;
@@ -65,6 +66,8 @@ public final class Messenger {
   private final Map<Integer, Handler> handlers = new HashMap<>();
   private final List<DisconnectListener> disconnectListeners = new ArrayList<>();
   private final FrameReceiver receiver = new FrameReceiver();
+  private final FrameCounters sentFrames = new FrameCounters("sent");
+  private final FrameCounters receivedFrames = new FrameCounters("received");
   private FrameRouter router = FrameRouter.NONE;
   private Predicate<Peer> isOfOtherHistory = peer -> false;
   private IntSupplier featureLevel = () -> FormatLevel.BASE;
@@ -80,6 +83,24 @@ public final class Messenger {
   /** Sets the source of the {@link FormatLevel} of frames for other nodes. */
   public void setFeatureLevel(IntSupplier featureLevel) {
     this.featureLevel = featureLevel;
+  }
+
+  /** Exports the frames by kind, and the network's writes, reads and connections. */
+  public void registerMetrics(Metrics metrics) {
+    metrics.addCollector(sentFrames::collectSamples);
+    metrics.addCollector(receivedFrames::collectSamples);
+    metrics.gauge(
+        "gtflow_network_writes",
+        "Socket writes since the node started.",
+        () -> (double) network.getWriteCount());
+    metrics.gauge(
+        "gtflow_network_reads",
+        "Socket reads since the node started.",
+        () -> (double) network.getReadCount());
+    metrics.gauge(
+        "gtflow_network_connections",
+        "Nodes and clients that have a connection, or are getting one.",
+        () -> network.listPeers().size());
   }
 
   public Peer getLocalPeer() {
@@ -302,6 +323,7 @@ public final class Messenger {
               + " bytes; the frame limit is "
               + Network.MAX_FRAME_BYTES);
     }
+    sentFrames.countFrame(body.getClass(), length);
     return parts;
   }
 
@@ -364,6 +386,7 @@ public final class Messenger {
         LOG.warn("malformed frame from {}: {}", sender, e.getMessage());
         return false;
       }
+      receivedFrames.countFrame(body.getClass(), frame.length());
       deliver(sender, typeId, callId, body);
       return true;
     }

@@ -68,6 +68,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       ByteBuf buffer = WriteBuffers.acquireBuffer(length);
       source.getQueue().drainTo(buffer, length);
       writtenBytes += length;
+      network.countWrite();
       if (length == Sockets.TRANSFER_BYTES) {
         CoalescingIoHandler.expectReply();
       }
@@ -137,6 +138,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
       network
           .getSilenceMonitor()
           .recordRead(session, hasPartialRecord || decoder.getAllocatedBytes() > 0);
+    }
+    if (hasNewInput) {
+      network.countRead();
     }
     hasNewInput = false;
     // A client's probe must not overtake its open connection, which would then count as silent.

@@ -60,6 +60,8 @@ public final class SocketNetwork implements Network {
   private long queuedBytes;
   private long sentByteCount;
   private long receivedByteCount;
+  private long writeCount;
+  private long readCount;
 
   /** Creates a network on {@code socketLoop}, which {@code loop} must wrap. */
   public SocketNetwork(
@@ -193,6 +195,16 @@ public final class SocketNetwork implements Network {
     return receivedByteCount;
   }
 
+  @Override
+  public long getWriteCount() {
+    return writeCount;
+  }
+
+  @Override
+  public long getReadCount() {
+    return readCount;
+  }
+
   EventLoop getLoop() {
     return loop;
   }
@@ -219,6 +231,14 @@ public final class SocketNetwork implements Network {
 
   void halt(Throwable cause) {
     haltHandler.accept(cause);
+  }
+
+  void countWrite() {
+    writeCount++;
+  }
+
+  void countRead() {
+    readCount++;
   }
 
   void countReceivedBytes(int byteCount) {

@@ -2,6 +2,8 @@ package dev.gtflow.runtime.task;
 
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.Network;
+import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.metrics.PhaseTimer;
 import dev.gtflow.runtime.checkpoint.Committer;
 import dev.gtflow.runtime.monitor.CommitTiming;
 import dev.gtflow.runtime.monitor.TaskMonitor;
@@ -18,6 +20,8 @@ final class CommitScheduler {
   private final EventLoop loop;
   private final Runnable requestTick;
   private final Consumer<Throwable> onFailure;
+  private final PhaseTimer captureTimer;
+  private final PhaseTimer appendTimer;
 
   /** When each commit in flight saw its first change. */
   private final Deque<Long> inFlightChangeNanos = new ArrayDeque<>();
@@ -31,7 +35,13 @@ final class CommitScheduler {
   private long commitCount;
 
   CommitScheduler(
-      Committer committer, EventLoop loop, Runnable requestTick, Consumer<Throwable> onFailure) {
+      Committer committer,
+      EventLoop loop,
+      Metrics metrics,
+      Runnable requestTick,
+      Consumer<Throwable> onFailure) {
+    captureTimer = new PhaseTimer(metrics, "commit", "capture");
+    appendTimer = new PhaseTimer(metrics, "commit", "append");
     this.committer = committer;
     this.loop = loop;
     this.requestTick = requestTick;
@@ -89,7 +99,9 @@ final class CommitScheduler {
   }
 
   private void startCommit() {
+    long startNanos = loop.nowNanos();
     CompletableFuture<Void> committed = committer.commit();
+    captureTimer.recordNanos(loop.nowNanos() - startNanos);
     CompletableFuture<Void> result = nextCommit;
     lastCommit = result;
     nextCommit = new CompletableFuture<>();
@@ -113,6 +125,7 @@ final class CommitScheduler {
                   nowNanos - inFlightStartNanos.removeFirst(),
                   nowNanos,
                   Objects.requireNonNullElse(inFlightStartNanos.peekFirst(), Network.NEVER));
+          appendTimer.recordNanos(timing.lastDurationNanos());
           commitCount++;
           result.complete(null);
         });

@@ -488,7 +488,9 @@ public final class Task implements TaskContext, ChannelContext {
   private void startCommitting(Committer committer) {
     ports.getWatermark().recordInterruption();
     Runnable requestTick = () -> executeOnMainLoop(host::scheduleTick);
-    commits = new CommitScheduler(committer, loop, requestTick, services.environment()::halt);
+    commits =
+        new CommitScheduler(
+            committer, loop, services.metrics(), requestTick, services.environment()::halt);
     checkpointer = committer instanceof Checkpointer logWriter ? logWriter : null;
     lifecycle.finishRestore();
     monitor.publishState(getState());

@@ -6,6 +6,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.metrics.PhaseTimer;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.storage.StorageSettings;
 import java.io.IOException;
@@ -58,6 +59,8 @@ final class GroupCommitter {
   private final Runnable onCommit;
   private final Counter syncCounter;
   private final Counter byteCounter;
+  private final PhaseTimer queueTimer;
+  private final PhaseTimer syncTimer;
   private PendingBatch collecting = new PendingBatch();
   private @Nullable PendingBatch writing;
   private boolean isScheduled;
@@ -86,6 +89,8 @@ final class GroupCommitter {
     writer = new JournalWriter(directory, settings);
     budget = environment.getMemoryBudget().createShare();
     fileBytes = settings.journalFileBytes();
+    queueTimer = new PhaseTimer(metrics, "journal", "queue");
+    syncTimer = new PhaseTimer(metrics, "journal", "sync");
     syncCounter =
         metrics.counter("gtflow_journal_syncs_total", "Journal batches written and synced.");
     byteCounter =
@@ -280,6 +285,10 @@ final class GroupCommitter {
       slowReportEndNanos = now + SLOW_REPORT_NANOS;
     }
     budget.releaseBytes(batch.byteCount);
+    if (batch.hasNewShards) {
+      queueTimer.recordNanos(writeStartNanos - batch.firstShardNanos);
+      syncTimer.recordNanos(now - writeStartNanos);
+    }
     syncCounter.increment();
     byteCounter.add(stored.metadata().sumShardLengths());
     index.applyBatch(stored);

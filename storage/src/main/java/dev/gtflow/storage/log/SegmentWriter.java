@@ -3,6 +3,7 @@ package dev.gtflow.storage.log;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.metrics.PhaseTimer;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.storage.coding.ReedSolomon;
@@ -83,6 +84,8 @@ final class SegmentWriter {
   private final Supplier<LogMarks> marks;
   private final Listener listener;
   private final ReedSolomon code;
+  private final PhaseTimer sendTimer;
+  private final PhaseTimer quorumTimer;
   private final Deque<Bytes> waitingEntries = new ArrayDeque<>();
   private final NavigableMap<Long, InFlightEntry> window = new TreeMap<>();
   private final BitSet fullMask = new BitSet();
@@ -109,6 +112,8 @@ final class SegmentWriter {
     this.marks = marks;
     this.listener = listener;
     code = new ReedSolomon(segment.dataShardCount(), segment.members().size());
+    sendTimer = new PhaseTimer(context.metrics(), "append", "encode");
+    quorumTimer = new PhaseTimer(context.metrics(), "append", "quorum");
     quorumIndex = segment.firstIndex();
   }
 
@@ -184,6 +189,7 @@ final class SegmentWriter {
       context
           .selector()
           .recordCommitLatency(latencyNanos, /* isAfterRetries= */ maxWindowEntries == 1);
+      quorumTimer.recordNanos(latencyNanos);
       context.repairs().recordAppendLatency(latencyNanos);
       maxWindowEntries = MAX_WINDOW_ENTRIES;
       window.remove(quorumIndex++);
@@ -201,6 +207,7 @@ final class SegmentWriter {
     while (!waitingEntries.isEmpty()
         && windowBytes < MAX_WINDOW_BYTES
         && window.size() < maxWindowEntries) {
+      long startNanos = context.loop().nowNanos();
       Bytes data = waitingEntries.remove();
       InFlightEntry entry =
           new InFlightEntry(
@@ -216,6 +223,7 @@ final class SegmentWriter {
       window.put(entry.index, entry);
       windowBytes += entry.length;
       sendShards(entry);
+      sendTimer.recordNanos(context.loop().nowNanos() - startNanos);
     }
     updateTimer();
   }
