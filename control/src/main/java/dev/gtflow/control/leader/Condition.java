@@ -3,7 +3,7 @@ package dev.gtflow.control.leader;
 /** All that placement knows of a running node's health. */
 enum Condition {
   HEALTHY(0),
-  /** It has just started or recovered, so rebalancing waits. */
+  /** It has just started or recovered, or has the symptoms of most nodes, so rebalancing waits. */
   SETTLING(0),
   /** It has had incidents in quick succession. */
   QUARANTINED(1),

@@ -3,6 +3,7 @@ package dev.gtflow.control.leader;
 import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.control.metadata.ControlContext;
+import dev.gtflow.control.metadata.Metadata;
 import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.control.metadata.Timeouts;
 import dev.gtflow.protocol.cluster.NodeInfo;
@@ -12,9 +13,13 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.Network;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +49,7 @@ final class HealthModel {
     long downNanos = Network.NEVER;
 
     long settledNanos;
+    long takeoverEndNanos = Network.NEVER;
     long penaltyEndNanos = Network.NEVER;
     boolean wasFalselyDeclaredDown;
   }
@@ -52,15 +58,19 @@ final class HealthModel {
   private final Replica replica;
   private final Timeouts timeouts;
   private final LoadTable loads;
+  private final Predicate<NodeInfo> isSilent;
   private final Map<String, NodeHealth> nodes = new HashMap<>();
 
   /** When the token bucket, which limits confirmations, is full again. */
   private long bucketFullNanos;
 
+  private Set<TaskAssignment> knownAssignments = Set.of();
+  private Set<Symptom> commonSymptoms = Set.of();
   private boolean isQuarantineCommon;
   private boolean isFalseFailoverCommon;
 
-  HealthModel(ControlContext context, LoadTable loads) {
+  HealthModel(ControlContext context, LoadTable loads, Predicate<NodeInfo> isSilent) {
+    this.isSilent = isSilent;
     this.loads = loads;
     loop = context.getLoop();
     replica = context.replica();
@@ -86,7 +96,11 @@ final class HealthModel {
     long delayNanos = getConfirmationNanos(symptom) + extraDelayNanos;
     if (observation.isConfirmed
         || observation.lastNanos - observation.firstNanos < delayNanos
-        || isCommon(symptom)
+        || (symptom.isCausedByTakeover() && loop.nowNanos() < getHealth(nodeId).takeoverEndNanos)
+        || isCommon(
+            symptom,
+            replica.getMetadata(),
+            Math.max(Tuning.SETTLE_NANOS, timeouts.getFailureNanos()))
         || (symptom != Symptom.FAULT && areMostNodesStarved())
         || !tryTakeToken()) {
       return false;
@@ -170,34 +184,45 @@ final class HealthModel {
       }
       expireSymptoms(health);
     }
+    updateTakeovers();
 
     isQuarantineCommon = isPenaltyCommon(this::isQuarantined);
     isFalseFailoverCommon = isPenaltyCommon(health -> health.wasFalselyDeclaredDown);
   }
 
-  Condition getCondition(NodeInfo node, boolean isSilent, boolean isSlow) {
+  /** Finds the symptoms that say nothing about a node, given the failures in {@code draft}. */
+  void updateCommonSymptoms(Metadata draft) {
+    commonSymptoms =
+        Stream.of(Symptom.values())
+            .filter(symptom -> isCommon(symptom, draft, getExpiryNanos()))
+            .collect(Collectors.toSet());
+  }
+
+  Condition getCondition(NodeInfo node, boolean isSlow) {
     NodeHealth health = getHealth(node.id());
     // A run that is only now being registered has none of its predecessor's symptoms.
     boolean isKnownRun = health.startId == node.startId() && health.state != NodeState.DOWN;
-
-    List<Observation> observations =
-        health.symptoms.entrySet().stream()
-            .filter(entry -> entry.getKey().affectsAllJobs())
-            .map(Map.Entry::getValue)
-            .toList();
+    List<Symptom> symptoms =
+        health.symptoms.keySet().stream().filter(Symptom::affectsAllJobs).toList();
+    List<Symptom> ownSymptoms =
+        symptoms.stream().filter(symptom -> !commonSymptoms.contains(symptom)).toList();
     if (node.state() == NodeState.DRAINING) {
       return Condition.DRAINING;
-    } else if (isSlow || (isKnownRun && observations.stream().anyMatch(each -> each.isConfirmed))) {
+    } else if (isSlow
+        || (isKnownRun && symptoms.stream().anyMatch(each -> isConfirmed(node.id(), each)))) {
       return Condition.UNFIT;
-    } else if (isKnownRun && (isSilent || !observations.isEmpty())) {
-      boolean isOnlySlow = observations.size() == 1 && hasSymptom(node.id(), Symptom.SLOW);
-      return isOnlySlow && !isSilent && !isQuarantined(health)
+    } else if (isKnownRun && isSilent.test(node)) {
+      return Condition.SUSPECTED;
+    } else if (isKnownRun && !ownSymptoms.isEmpty()) {
+      return ownSymptoms.equals(List.of(Symptom.SLOW)) && !isQuarantined(health)
           ? Condition.DELAYED
           : Condition.SUSPECTED;
     } else if (isQuarantined(health) && !isQuarantineCommon) {
       return Condition.QUARANTINED;
     }
-    return isKnownRun && !isSettling(node) ? Condition.HEALTHY : Condition.SETTLING;
+    return isKnownRun && symptoms.isEmpty() && !isSettling(node)
+        ? Condition.HEALTHY
+        : Condition.SETTLING;
   }
 
   /** Returns the node's failure timeout, which a false failover doubles while the penalty lasts. */
@@ -225,6 +250,31 @@ final class HealthModel {
 
     health.startId = node.startId();
     health.state = node.state();
+  }
+
+  /**
+   * Another move would start a takeover again. Each owner therefore gets more time than a
+   * predecessor that never ran the task, so that a takeover of any duration ends.
+   */
+  private void updateTakeovers() {
+    Set<TaskAssignment> assignments =
+        new HashSet<>(replica.getMetadata().getJobTable().getAssignments());
+    for (TaskAssignment owner : assignments) {
+      if (!knownAssignments.contains(owner)) {
+        long attemptCount =
+            loads
+                .findLoad(owner.task())
+                .map(load -> owner.epoch() - load.epoch())
+                .orElse(Math.min(1, owner.epoch() - 1));
+        long durationNanos =
+            Tuning.RECOVERY_NANOS
+                * Math.min(attemptCount, Tuning.BASE_PENALTY_NANOS / Tuning.RECOVERY_NANOS);
+        NodeHealth health = getHealth(owner.nodeId());
+        health.takeoverEndNanos =
+            Math.max(health.takeoverEndNanos, loop.nowNanos() + durationNanos);
+      }
+    }
+    knownAssignments = assignments;
   }
 
   private void expireSymptoms(NodeHealth health) {
@@ -259,13 +309,14 @@ final class HealthModel {
         > Math.max(1, nodes.size() / Tuning.NODES_PER_PENALIZED_NODE);
   }
 
-  /** Returns whether most task owners, on most of their machines, have {@code symptom}. */
-  private boolean isCommon(Symptom symptom) {
+  /** Returns whether most responsive task owners, on most of their machines, have the symptom. */
+  private boolean isCommon(Symptom symptom, Metadata metadata, long maxAgeNanos) {
     List<NodeInfo> owners =
-        replica.getMetadata().getJobTable().getAssignments().stream()
+        metadata.getJobTable().getAssignments().stream()
             .map(TaskAssignment::nodeId)
             .distinct()
-            .flatMap(nodeId -> replica.findNode(nodeId).stream())
+            .flatMap(nodeId -> metadata.getNodeTable().findNode(nodeId).stream())
+            .filter(node -> node.isRunning() && !isSilent.test(node))
             .toList();
     List<NodeInfo> affected =
         owners.stream()
@@ -273,8 +324,7 @@ final class HealthModel {
                 node -> {
                   Observation observation = getHealth(node.id()).symptoms.get(symptom);
                   return observation != null
-                      && loop.nowNanos() - observation.lastNanos
-                          <= Math.max(Tuning.SETTLE_NANOS, timeouts.getFailureNanos());
+                      && loop.nowNanos() - observation.lastNanos <= maxAgeNanos;
                 })
             .toList();
     return affected.size() > Math.max(1, owners.size() / 2)

@@ -51,7 +51,7 @@ final class HealthMonitor {
     this.proposer = proposer;
     this.retiredGroupFinder = retiredGroupFinder;
     replica = context.replica();
-    model = new HealthModel(context, loads);
+    model = new HealthModel(context, loads, this::isSilent);
     clientLinks = new ClientLinkTable(context.getLoop(), model.getExpiryNanos());
     commitStalls = new CommitStallTable(context.timeouts().getFailureNanos());
     slowNodes = new SlowNodeTracker(context, model, loads);
@@ -177,11 +177,11 @@ final class HealthMonitor {
           model.recordSymptom(nodeId, Symptom.BROKEN_LINK, reportNanos, reportNanos);
           model.tryConfirm(nodeId, Symptom.BROKEN_LINK, 0);
         });
+    model.updateCommonSymptoms(draft);
   }
 
   Condition getCondition(Metadata draft, NodeInfo node) {
-    return model.getCondition(
-        node, isSilent(node), draft.getHealthTable().getSlowNodes().containsKey(node.id()));
+    return model.getCondition(node, draft.getHealthTable().getSlowNodes().containsKey(node.id()));
   }
 
   /** Returns the node's condition as the clients of one job see it. */

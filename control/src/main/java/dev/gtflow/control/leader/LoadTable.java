@@ -168,14 +168,6 @@ final class LoadTable {
         > nodeLoads.size() / Tuning.NODES_PER_MOVE;
   }
 
-  /** Returns whether the task has moved, and is restoring or within its time to recover. */
-  boolean isInTakeover(TaskAssignment owner, long nowNanos) {
-    TaskEntry entry = tasks.get(owner.task());
-    return entry != null
-        && owner.epoch() > 1
-        && (entry.load().epoch() < owner.epoch() || nowNanos < entry.recoveryEndNanos());
-  }
-
   boolean hasLateCommits(TaskLoad load) {
     return isOutlier(load.commitMillis(), getGroupLoad(load).commitMillis());
   }

@@ -64,6 +64,9 @@ final class Placement {
   private int chainTaskCount;
   private long totalBusyPermille;
 
+  /** The nodes that may keep tasks of the group being placed; at least 1. */
+  private int fitNodeCount = 1;
+
   Placement(
       Metadata metadata,
       Function<NodeInfo, Condition> conditions,
@@ -206,6 +209,11 @@ final class Placement {
                         task, node, loads.values().stream().map(load -> load.node).toList()))
             .map(node -> loads.get(node.id()))
             .orElse(null);
+    // Restoring large state elsewhere costs more than the pauses that its copy causes.
+    int standbyRank =
+        standby == null || (isLargeState && standby.condition == Condition.DELAYED)
+            ? Condition.HEALTHY.rank
+            : standby.condition.rank;
     // If the previous owner has restarted already, other owners may be restarting unnoticed.
     boolean isFailover =
         owner == null
@@ -225,12 +233,7 @@ final class Placement {
             .map(node -> Set.copyOf(metadata.getStripeGroups().findGroup(node.id())))
             .orElse(Set.of());
     return Comparator.<NodeLoad, Boolean>comparing(load -> load == owner)
-        // Restoring large state elsewhere costs more than the pauses that its copy causes.
-        .thenComparingInt(
-            load ->
-                load == standby && isLargeState && load.condition == Condition.DELAYED
-                    ? Condition.HEALTHY.rank
-                    : load.condition.rank)
+        .thenComparingInt(load -> load == standby ? standbyRank : getTargetRank(group, load))
         .thenComparing(load -> !load.hasRoomFor(getStateBytes(task)))
         .thenComparing(load -> load == standby ? Affinity.HOT_STANDBY : hostAffinity.apply(load))
         .thenComparing(
@@ -244,20 +247,31 @@ final class Placement {
 
   private boolean isHeavy(TaskId task) {
     return (long) busyPermille.applyAsInt(task) * chainTaskCount
-        > Tuning.MAX_FAILOVER_SHARES * (totalBusyPermille + chainTaskCount);
+        > Tuning.HEAVY_LOAD_FACTOR * (totalBusyPermille + chainTaskCount);
   }
 
   private Affinity findHostAffinity(Group group, NodeLoad load) {
-    if (load.groupTaskCount >= computeFailoverLimit(group.tasks().size())
-        || load.chainTaskCount >= computeFailoverLimit(chainTaskCount)
-        || !group.jobHosts().contains(load)) {
+    if (hasMaxShare(group, load) || !group.jobHosts().contains(load)) {
       return Affinity.NONE;
     }
     return group.groupHosts().contains(load) ? Affinity.SAME_GROUP : Affinity.SAME_JOB;
   }
 
-  private int computeFailoverLimit(int taskCount) {
-    return Tuning.MAX_FAILOVER_SHARES * ((taskCount + loads.size() - 1) / loads.size());
+  /** Beyond its share, a healthy node competes with the suspected ones by load alone. */
+  private int getTargetRank(Group group, NodeLoad load) {
+    return hasMaxShare(group, load)
+        ? Math.max(Condition.SUSPECTED.rank, load.condition.rank)
+        : load.condition.rank;
+  }
+
+  private boolean hasMaxShare(Group group, NodeLoad load) {
+    return load.groupTaskCount >= computeMaxShare(group.tasks().size())
+        || (group.kind() == TaskGroup.Kind.CHAIN
+            && load.chainTaskCount >= computeMaxShare(chainTaskCount));
+  }
+
+  private int computeMaxShare(int taskCount) {
+    return Tuning.MAX_PREFERRED_SHARES * ((taskCount + fitNodeCount - 1) / fitNodeCount);
   }
 
   private boolean rebalanceTask(Group group, NodeLoad target, Predicate<TaskId> isPinned) {
@@ -301,6 +315,13 @@ final class Placement {
       load.condition =
           load.nodeCondition.selectWorse(clientConditions.apply(load.node, group.jobId()));
     }
+    fitNodeCount =
+        (int)
+            Math.max(
+                1,
+                loads.values().stream()
+                    .filter(load -> load.condition.rank < Condition.UNFIT.rank)
+                    .count());
   }
 
   private void countGroupTasks(Group group) {

@@ -101,8 +101,7 @@ final class SlowNodeTracker {
     health.recordSymptom(nodeId, Symptom.SLOW, now - pauseNanos, now);
     // A move must not cost more than the slowness has cost so far.
     if (!canSpareNode(nodeId)
-        || !health.tryConfirm(
-            nodeId, Symptom.SLOW, estimateRestoreNanos(nodeId) + getTakeoverDelayNanos(nodeId))) {
+        || !health.tryConfirm(nodeId, Symptom.SLOW, estimateRestoreNanos(nodeId))) {
       return false;
     }
     // The metadata holds it from now on, and the penalty follows the test that ends it.
@@ -139,16 +138,6 @@ final class SlowNodeTracker {
             isSaturated(loads.getMedianCpuPercent()) ? 1 : Integer.MAX_VALUE);
     return replica.getSlowNodes().size() + pendingCauses.size() < maxSlowCount
         && !loads.areOtherNodesRecovering(nodeId);
-  }
-
-  /** A takeover causes pauses of its own, and another move would start it again. */
-  private long getTakeoverDelayNanos(String nodeId) {
-    boolean hasTakeover =
-        replica.getMetadata().getJobTable().getAssignments().stream()
-            .anyMatch(
-                owner ->
-                    owner.nodeId().equals(nodeId) && loads.isInTakeover(owner, loop.nowNanos()));
-    return hasTakeover ? Tuning.RECOVERY_NANOS : 0;
   }
 
   private long estimateRestoreNanos(String nodeId) {

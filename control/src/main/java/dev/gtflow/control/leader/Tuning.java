@@ -41,10 +41,13 @@ final class Tuning {
   static final int BUSY_STEP_PERMILLE = 100;
 
   /**
-   * A failover prefers a node only up to this multiple of an even share of the tasks. Losing half
-   * of the nodes takes two shares, and earlier failovers may not be rebalanced yet.
+   * A node is preferred for its health or affinity only up to this multiple of an even share of the
+   * tasks. With two shares each, any majority of the nodes can take all tasks.
    */
-  static final int MAX_FAILOVER_SHARES = 3;
+  static final int MAX_PREFERRED_SHARES = 2;
+
+  /** A task with this multiple of the mean load needs an idle node more than compiled code. */
+  static final int HEAVY_LOAD_FACTOR = 3;
 
   /** The least number of peers that probe a silent node, or test a slow one. */
   static final int OBSERVER_COUNT = 3;
