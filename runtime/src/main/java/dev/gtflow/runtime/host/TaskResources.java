@@ -6,6 +6,8 @@ import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.env.Network;
+import dev.gtflow.protocol.metrics.PhaseTimer;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.runtime.checkpoint.CheckpointPage;
 import dev.gtflow.runtime.monitor.TaskStatus;
@@ -44,6 +46,8 @@ final class TaskResources implements HostPort {
   private @Nullable Log checkpointLog;
   private Cancellable restoreInput = Cancellable.NONE;
   private Cancellable replayPermit = Cancellable.NONE;
+  private long activationNanos = Network.NEVER;
+  private long replayStartNanos;
   private boolean isClosed;
 
   /**
@@ -74,6 +78,7 @@ final class TaskResources implements HostPort {
     gauges.addStatusGauges(status);
     if (!mailbox.isOpen()) {
       restoreInput = services.messenger().expectInput();
+      activationNanos = mainLoop.nowNanos();
     }
   }
 
@@ -157,6 +162,7 @@ final class TaskResources implements HostPort {
   @Override
   public CompletableFuture<Void> acquireReplayPermit() {
     mainLoop.checkCurrentThread();
+    replayStartNanos = mainLoop.nowNanos();
     CompletableFuture<Void> acquired = new CompletableFuture<>();
     LogId logId = new LogId(spec.id(), LogId.Kind.CHECKPOINT);
     replayPermit =
@@ -170,12 +176,16 @@ final class TaskResources implements HostPort {
   public void releaseReplayPermit() {
     mainLoop.checkCurrentThread();
     replayPermit.cancel();
+    recordTakeoverPhase("replay", replayStartNanos);
   }
 
   @Override
   public void openMailbox(Executor taskLoop, Runnable onTick) {
     mainLoop.checkCurrentThread();
     stopExpectingInput();
+    if (activationNanos != Network.NEVER) {
+      recordTakeoverPhase("total", activationNanos);
+    }
     mailbox.open(taskLoop, onTick);
   }
 
@@ -238,6 +248,11 @@ final class TaskResources implements HostPort {
   /** Completes when the task may open logs. */
   private CompletableFuture<?> whenOwner() {
     return follower == null ? CompletableFuture.completedFuture(null) : follower.getOwnedLog();
+  }
+
+  private void recordTakeoverPhase(String phase, long startNanos) {
+    new PhaseTimer(services.metrics(), "takeover", phase)
+        .recordNanos(mainLoop.nowNanos() - startNanos);
   }
 
   private void stopExpectingInput() {

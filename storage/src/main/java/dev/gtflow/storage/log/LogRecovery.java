@@ -32,6 +32,7 @@ final class LogRecovery {
   private final LogMarks publishedMarks;
   private final Consumer<Result> onRecovered;
   private final MarksPoll poll;
+  private final TakeoverTimer timer;
   private boolean isReading;
   private boolean isCancelled;
 
@@ -39,9 +40,11 @@ final class LogRecovery {
       LogContext context,
       List<Segment> segmentList,
       long epoch,
+      TakeoverTimer timer,
       Consumer<Result> onRecovered,
       Runnable onFenced) {
     this.context = context;
+    this.timer = timer;
     this.onRecovered = onRecovered;
     segment = segmentList.get(segmentList.size() - 1);
     publishedMarks = new LogMarks(epoch, segment.firstIndex(), segmentList.get(0).firstIndex(), 0);
@@ -79,6 +82,7 @@ final class LogRecovery {
     if (isReading || (waitNanos < REPLY_TIMEOUT_NANOS && isAwaitingUnsuspectedMember())) {
       return;
     }
+    timer.endPhase(TakeoverTimer.Phase.SEAL);
     LogMarks marks = mergeReportedMarks();
     long durableIndex = marks.durableIndex();
     while (hasWriteQuorum(durableIndex)) {

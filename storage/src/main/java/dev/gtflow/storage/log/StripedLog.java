@@ -45,6 +45,7 @@ final class StripedLog implements Log, SegmentWriter.Listener {
   private final LogMaintenance maintenance;
   private final LogReader reader;
   private final TrimNotifier trimNotifier;
+  private final TakeoverTimer timer;
   private final CompletableFuture<Log> opened = new CompletableFuture<>();
   private final Deque<PendingEntry> pendingEntries = new ArrayDeque<>();
   private @Nullable LogRecovery recovery;
@@ -68,6 +69,7 @@ final class StripedLog implements Log, SegmentWriter.Listener {
     this.onFenced = onFenced;
     this.onClosed = onClosed;
     segmentList = new OwnedSegments(context, id, epoch, this::handlePublication, this::fence);
+    timer = new TakeoverTimer(context, id);
     confirmer = new OwnershipConfirmer(context, this);
     maintenance = new LogMaintenance(context, this, segmentList);
     trimNotifier = new TrimNotifier(context, maintenance::scheduleReview);
@@ -86,7 +88,7 @@ final class StripedLog implements Log, SegmentWriter.Listener {
     } else {
       recovery =
           new LogRecovery(
-              context, segmentList.getSegments(), epoch, this::rewriteTail, this::fence);
+              context, segmentList.getSegments(), epoch, timer, this::rewriteTail, this::fence);
     }
     return opened;
   }
@@ -198,6 +200,7 @@ final class StripedLog implements Log, SegmentWriter.Listener {
     }
     if (findPublishedSegment().isEmpty()) {
       if (!segmentList.isPublishing() && current.getQuorumIndex() >= rewriteEndIndex) {
+        timer.endPhase(TakeoverTimer.Phase.REWRITE);
         segmentList.publishOpenSegment(current.getSegment(), trimIndex);
       }
       return;
@@ -208,7 +211,10 @@ final class StripedLog implements Log, SegmentWriter.Listener {
       recordConfirmedMarks(entry.marks());
       entry.durable().complete(null);
     }
-    opened.complete(this);
+    if (!opened.isDone()) {
+      timer.endPhase(TakeoverTimer.Phase.PUBLISH);
+      opened.complete(this);
+    }
   }
 
   @Override
@@ -368,6 +374,7 @@ final class StripedLog implements Log, SegmentWriter.Listener {
 
   private void rewriteTail(LogRecovery.Result result) {
     recovery = null;
+    timer.endPhase(TakeoverTimer.Phase.TAIL);
     segmentStartNanos = context.loop().nowNanos();
     trimIndex = result.trimIndex();
     durableIndex = result.durableIndex();
