@@ -15,7 +15,6 @@ import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Placement by the loads that each test makes the nodes report. */
@@ -287,11 +286,10 @@ class LoadTest {
     assertThat(wide.listTaskCounts()).containsOnly(0, 1);
   }
 
-  @ParameterizedTest
-  @CsvSource({"2, 1", "3, 2"})
-  void taskThatFitsNowhereWaitsUnderANewLeaderUnlessItCanSpill(int formatLevel, int maxTaskCount) {
+  @Test
+  void taskThatFitsNowhereSpillsUnderANewLeader() {
     TestCluster full = new TestCluster(1, 3, 0);
-    full.nodes.forEach(node -> node.profile = new NodeProfile("", 1, 100 * MEBIBYTE, formatLevel));
+    full.nodes.forEach(node -> node.profile = new NodeProfile("", 1, 100 * MEBIBYTE));
     full.nodes.forEach(TestNode::startProcess);
     full.waitUntilConnected();
     JobInfo fullJob = full.createJob("job", 3);
@@ -301,13 +299,11 @@ class LoadTest {
     TestNode leader = full.getLeader();
     leader.getProcess().kill();
     full.simulator.runFor(Duration.ofSeconds(20));
-    assertThat(full.listTaskCounts()).containsExactlyInAnyOrder(1, maxTaskCount);
+    assertThat(full.listTaskCounts()).containsExactlyInAnyOrder(1, 2);
 
     leader.startProcess();
     full.waitUntilOwned(fullJob, full.nodes);
-    if (maxTaskCount > 1) {
-      full.simulator.runFor(Duration.ofSeconds(60));
-    }
+    full.simulator.runFor(Duration.ofSeconds(60));
     assertThat(full.listTaskCounts()).containsOnly(1);
   }
 

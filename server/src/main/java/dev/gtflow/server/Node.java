@@ -156,7 +156,7 @@ public final class Node {
             FormatVersions.requireVersion(
                 "the data of this cluster, whose upgrade was finalized",
                 cluster.getFeatureLevel(),
-                FormatLevel.BASE,
+                FormatLevel.MIN_RUNNING,
                 FormatLevel.CURRENT));
     metrics.gauge(
         "gtflow_format_level",

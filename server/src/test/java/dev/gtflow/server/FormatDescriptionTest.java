@@ -19,8 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares the encoded types with the checked-in description of each format level. Only names may
- * be edited in the description of a released level. That of level 1 has only stored types, since no
- * node of that level can join a later cluster.
+ * be edited in the description of a released level. Those below {@code FormatLevel.MIN_RUNNING}
+ * have only stored types, since no process of those levels can connect.
  */
 class FormatDescriptionTest {
   /** A stored record, a message and a response are each named by a class literal. */
@@ -36,7 +36,7 @@ class FormatDescriptionTest {
               .toList();
 
   @ParameterizedTest
-  @ValueSource(ints = {FormatLevel.V1, FormatLevel.V2})
+  @ValueSource(ints = {FormatLevel.V1, FormatLevel.V2, FormatLevel.V3})
   void keepsEveryDescribedEncoding(int level) throws IOException {
     Set<String> actualLines = FormatDescription.describeTypes(ROOTS, level);
     assertThat(Files.readAllLines(getPath(level)))

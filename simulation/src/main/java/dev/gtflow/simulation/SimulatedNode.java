@@ -125,17 +125,6 @@ final class SimulatedNode {
     setControlSettings(control);
   }
 
-  /** Lets later processes announce the format level of another release. */
-  void setFormatLevel(int formatLevel) {
-    NodeProfile old = settings.control().profile();
-    setControlSettings(
-        settings
-            .control()
-            .withProfile(
-                new NodeProfile(
-                    old.zone(), old.getToleranceSetting(), old.stateLimitBytes(), formatLevel)));
-  }
-
   /** Sets the machine label and the profile that later processes announce. */
   void setPlacement(String machine, NodeProfile profile) {
     ControlSettings old = settings.control();

@@ -1,7 +1,6 @@
 package dev.gtflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.client.backup.BackupClient;
 import dev.gtflow.client.backup.BackupManifest;
@@ -26,7 +25,6 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The age of sink records in a job that is restored from a backup. */
 class RestoredRetentionTest {
@@ -38,7 +36,7 @@ class RestoredRetentionTest {
   private final BackupRepository repository = new BackupRepository(store);
 
   @ParameterizedTest
-  @CsvSource({"3,3", "-3,3", "3,2", "-3,2"})
+  @CsvSource({"3,4", "-3,4", "3,3", "-3,3", "3,2", "-3,2"})
   void recordsKeepTheirAgeInAClusterWithAnotherSteadyTime(int stepDays, int formatLevel) {
     original.deployJob(Map.of(CopyJobDriver.SINK, RETENTION.toMillis()));
     Duration step = Duration.ofDays(stepDays);
@@ -134,30 +132,6 @@ class RestoredRetentionTest {
     assertThat(original.readLines()).containsExactly("expired");
     original.changeJob(ChangeJob.Action.RESUME);
     assertThat(original.readLines()).isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aClusterThatCannotStoreTheAgesRefusesUntilItIsFinalized(boolean hasRetention) {
-    original.deployJob(hasRetention ? Map.of(CopyJobDriver.SINK, RETENTION.toMillis()) : Map.of());
-    original.sendLines(List.of("line"));
-    rewriteManifest(original.backUpJob(repository), FormatLevel.V2);
-    CopyJobDriver restored =
-        new CopyJobDriver(
-            simulator,
-            "target-",
-            server -> {
-              server.setFormatLevel(FormatLevel.V2);
-              server.restartProcess();
-            });
-    restored.cluster.getServers().forEach(server -> server.setFormatLevel(FormatLevel.CURRENT));
-    restored.restartServers();
-
-    assertThatThrownBy(() -> restored.restoreJob(repository, false))
-        .hasMessageContaining("cluster finalize");
-    restored.awaitResult(restored.admin.finalizeUpgrade());
-    restored.restoreJob(repository, false);
-    assertThat(restored.readLines()).containsExactly("line");
   }
 
   /** Stores the manifest as a cluster at {@code formatLevel} writes it. */

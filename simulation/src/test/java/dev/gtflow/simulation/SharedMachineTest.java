@@ -2,12 +2,10 @@ package dev.gtflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.admin.ChangeNode;
 import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.cluster.NodeProfile;
-import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.simulator.Simulator;
 import dev.gtflow.storage.StorageSettings;
 import java.time.Duration;
@@ -106,47 +104,6 @@ class SharedMachineTest {
     workload.verifyStoredOutput();
   }
 
-  @Test
-  void votersOfAnUpgradedClusterChangeOnlyAfterFinalize() {
-    SimulatedCluster cluster = new SimulatedCluster(simulator, ClusterShape.createSmallest(5));
-    for (int formatLevel : List.of(FormatLevel.V2, FormatLevel.CURRENT)) {
-      restartServers(cluster, "aaabc", formatLevel);
-      simulator.runFor(TIMEOUT);
-      assertThat(countVoters(cluster)).isEqualTo(5);
-    }
-
-    simulator.await(cluster.startAdminClient().finalizeUpgrade(), TIMEOUT);
-    simulator.runFor(Duration.ofSeconds(5));
-
-    assertThat(countVoters(cluster)).isEqualTo(3);
-    assertThat(cluster.getServers()).allMatch(SimulatedNode::isConnected);
-  }
-
-  @Test
-  void statusAsksToWaitOnlyWhileAServerIsDownBeforeFinalize() {
-    SimulatedCluster cluster = new SimulatedCluster(simulator, ClusterShape.createSmallest(4));
-    for (int formatLevel : List.of(FormatLevel.V2, FormatLevel.CURRENT)) {
-      restartServers(cluster, "abcc", formatLevel);
-      simulator.runFor(TIMEOUT);
-    }
-    AdminClient admin = cluster.startAdminClient();
-
-    ClusterStatus status = simulator.await(admin.getStatus(), TIMEOUT);
-    assertThat(status.tolerance().present()).isZero();
-    assertThat(status.warnings()).singleElement().asString().contains("runs several servers");
-
-    cluster.getServers().get(0).getProcess().kill();
-    simulator.runFor(Duration.ofSeconds(5));
-    assertThat(simulator.await(admin.getStatus(), TIMEOUT).warnings())
-        .anyMatch(warning -> warning.startsWith("fault tolerance is 0 instead of 1 until"));
-
-    cluster.getServers().get(0).ensureRunning();
-    simulator.runFor(TIMEOUT);
-    simulator.await(admin.finalizeUpgrade(), TIMEOUT);
-    simulator.runFor(TIMEOUT);
-    assertThat(simulator.await(admin.getStatus(), TIMEOUT).warnings()).isEmpty();
-  }
-
   /** Stores output with one server on each machine, so that its segments must be migrated. */
   private Workload startWorkload(String layout) {
     Workload workload =
@@ -156,18 +113,17 @@ class SharedMachineTest {
     workload.awaitCommand();
     workload.runFor(Duration.ofSeconds(1));
     workload.finishInput(TIMEOUT);
-    restartServers(workload.getCluster(), layout, FormatLevel.CURRENT);
+    restartServers(workload.getCluster(), layout);
     workload.awaitOperation("the restart", workload.getCluster().waitUntilServersConnected());
     workload.resumeInput();
     workload.finishInput(TIMEOUT);
     return workload;
   }
 
-  private static void restartServers(SimulatedCluster cluster, String layout, int formatLevel) {
+  private static void restartServers(SimulatedCluster cluster, String layout) {
     for (int index = 0; index < layout.length(); index++) {
       SimulatedNode server = cluster.getServers().get(index);
       server.setPlacement(layout.substring(index, index + 1), NodeProfile.DEFAULT);
-      server.setFormatLevel(formatLevel);
       server.restartProcess();
     }
   }
@@ -189,11 +145,5 @@ class SharedMachineTest {
     return workload.getCluster().getServers().stream()
         .filter(server -> machines.contains(server.getMachine()))
         .toList();
-  }
-
-  private static long countVoters(SimulatedCluster cluster) {
-    return cluster.getServers().stream()
-        .filter(server -> server.getNode().getControl().isVoter())
-        .count();
   }
 }

@@ -17,6 +17,7 @@ import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.read.FindOffset;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.server.salvage.SinkSalvage;
 import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.Simulator;
@@ -62,7 +63,14 @@ class StoredFormatTest {
   private SimulatedCluster cluster;
 
   @ParameterizedTest
-  @ValueSource(strings = {"version-1.zip", "version-2.zip", "version-3.zip", "version-4.zip"})
+  @ValueSource(
+      strings = {
+        "version-1.zip",
+        "version-2.zip",
+        "version-3.zip",
+        "version-4.zip",
+        "version-5.zip"
+      })
   void continuesExactlyFromFixture(String fileName) throws IOException {
     startCluster(2);
     loadFixture(fileName);
@@ -70,11 +78,12 @@ class StoredFormatTest {
     assertExactContinuation();
   }
 
-  @Test
-  void continuesExactlyFromABackupOfLevel2() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"backup-2.zip", "backup-3.zip"})
+  void continuesExactlyFromBackup(String fileName) throws IOException {
     startCluster(2);
     MemoryStore store = new MemoryStore();
-    try (FileSystem fixture = FileSystems.newFileSystem(FIXTURE_DIRECTORY.resolve("backup-2.zip"));
+    try (FileSystem fixture = FileSystems.newFileSystem(FIXTURE_DIRECTORY.resolve(fileName));
         var clientFile = Files.newInputStream(fixture.getPath(CLIENT_FILE))) {
       clients.load(clientFile);
       for (String directory : BACKUP_DIRECTORIES) {
@@ -102,8 +111,9 @@ class StoredFormatTest {
 
     startProducers(Optional.of(ResumeToken.decode(clients.getProperty("token"))));
     simulator.runFor(Duration.ofSeconds(5));
-    simulator.await(cluster.startAdminClient().finalizeUpgrade(), TIMEOUT);
-    simulator.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.getServers())
+        .extracting(server -> server.getNode().getControl().getMetadata().getFeatureLevel())
+        .containsOnly(FormatLevel.CURRENT);
     // The logs now have entries of two format levels.
     cluster.getServers().forEach(SimulatedNode::restartProcess);
     inputs.forEach(ProducerInput::finishInput);

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(KnownIssueExtension.class)
 public @interface KnownIssue {
-  /** The title of the bug under "Known issues" in the README. */
+  /** The title of the bug in docs/known-issues.md. */
   String title();
 
   /** A regular expression that occurs in the expected failure or in one of its causes. */

@@ -38,6 +38,8 @@ final class KnownIssueExtension implements InvocationInterceptor {
           : failure;
     }
     throw new AssertionError(
-        "the test passes; remove its @KnownIssue, and \"" + issue.title() + "\" from the README");
+        "the test passes; remove its @KnownIssue, and \""
+            + issue.title()
+            + "\" from docs/known-issues.md");
   }
 }

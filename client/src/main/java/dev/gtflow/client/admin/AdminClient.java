@@ -185,7 +185,7 @@ public final class AdminClient {
               for (JobSummary job : failure == null ? status.jobs() : List.<JobSummary>of()) {
                 if (job.tasks().stream().anyMatch(task -> nodeId.equals(task.node()))) {
                   message.append(
-                      "\n  job %s still has tasks on %s; they need another healthy node with memory for their keyed state, or only disk space after \"cluster finalize\""
+                      "\n  job %s still has tasks on %s; they need another healthy node with disk space for their keyed state"
                           .formatted(job.name(), nodeId));
                 }
                 job.tasks().stream()

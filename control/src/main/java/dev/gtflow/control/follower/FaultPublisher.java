@@ -5,7 +5,6 @@ import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Futures;
-import dev.gtflow.protocol.wire.FormatLevel;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -64,9 +63,7 @@ public final class FaultPublisher {
 
   /** See {@code FailureReporter.reportSuspension}. */
   public CompletableFuture<?> reportSuspension(TaskId task, long epoch, String cause) {
-    return replica.getFeatureLevel() < FormatLevel.V3
-        ? CompletableFuture.completedFuture(null)
-        : client.submitChange(new Change.SuspendTask(task, epoch, cause));
+    return client.submitChange(new Change.SuspendTask(task, epoch, cause));
   }
 
   /** See {@code ControlPlane.reportFatalTasks}. */

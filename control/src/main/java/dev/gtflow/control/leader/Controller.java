@@ -259,10 +259,7 @@ public final class Controller {
     List<NodeInfo> servers = draft.getNodeTable().listServers();
     StripeGroups groups =
         StripeGroupPlanner.planGroups(
-            draft.getStripeGroups(),
-            servers,
-            draft.getFeatureLevel(),
-            draft.getClusterId() + draft.getIndex());
+            draft.getStripeGroups(), servers, draft.getClusterId() + draft.getIndex());
     if (!groups.equals(draft.getStripeGroups())) {
       batch.accept(new Command.SetStripeGroups(groups));
     }

@@ -11,7 +11,6 @@ import dev.gtflow.protocol.cluster.StandbyPlacement;
 import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
-import dev.gtflow.protocol.wire.FormatLevel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -298,12 +297,11 @@ final class Placement {
   /** A restore spills what does not fit. That is slow, so only a task that cannot stay does it. */
   private boolean maySpillState(TaskId task) {
     NodeLoad owner = owners.get(task);
-    return metadata.getFeatureLevel() >= FormatLevel.V3
-        && (owner == null
-            || owner.condition == Condition.DRAINING
-            || (owner.condition == Condition.UNFIT
-                && (owner.node.hasFault()
-                    || !metadata.getHealthTable().getSlowNodes().containsKey(owner.node.id()))));
+    return owner == null
+        || owner.condition == Condition.DRAINING
+        || (owner.condition == Condition.UNFIT
+            && (owner.node.hasFault()
+                || !metadata.getHealthTable().getSlowNodes().containsKey(owner.node.id())));
   }
 
   private long getStateBytes(TaskId task) {

@@ -14,7 +14,6 @@ import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.env.EventLoop;
-import dev.gtflow.protocol.wire.FormatLevel;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -153,7 +152,6 @@ final class SlowNodeTracker {
     // A new leader has no load of a restoring task. Spilling keeps a node at 15/16 of its limit.
     boolean mayHaveUnreportedSpills =
         knownLoads.size() < tasks.size()
-            && replica.getFeatureLevel() >= FormatLevel.V3
             && replica
                 .findNode(nodeId)
                 .filter(node -> stateBytes > node.profile().stateLimitBytes() / 8 * 7)

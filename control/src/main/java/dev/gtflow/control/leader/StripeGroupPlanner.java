@@ -6,7 +6,6 @@ import dev.gtflow.protocol.cluster.MachineQuota;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.protocol.cluster.StripeGroups;
-import dev.gtflow.protocol.wire.FormatLevel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -46,25 +45,20 @@ final class StripeGroupPlanner {
   }
 
   /** Returns groups equal to {@code current} if those suit {@code servers}. */
-  static StripeGroups planGroups(
-      StripeGroups current, List<NodeInfo> servers, int featureLevel, long seed) {
-    int maxTolerance = chooseMaxTolerance(servers, featureLevel);
-    MachineQuota quota = MachineQuota.computeQuota(servers, maxTolerance, featureLevel);
+  static StripeGroups planGroups(StripeGroups current, List<NodeInfo> servers, long seed) {
+    int maxTolerance = chooseMaxTolerance(servers);
+    MachineQuota quota = MachineQuota.computeQuota(servers, maxTolerance);
     return new StripeGroupPlanner(quota.selectServers(servers), maxTolerance, seed)
         .adaptGroups(current.groups());
   }
 
   /** Takes the highest setting of at least a majority, so that no minority can weaken stripes. */
-  private static int chooseMaxTolerance(List<NodeInfo> servers, int featureLevel) {
+  private static int chooseMaxTolerance(List<NodeInfo> servers) {
     List<Integer> settings =
         servers.stream()
             .map(NodeInfo::profile)
             .filter(profile -> !profile.equals(NodeProfile.UNKNOWN))
-            .map(
-                profile ->
-                    featureLevel >= FormatLevel.V3
-                        ? profile.getToleranceSetting()
-                        : profile.maxTolerance())
+            .map(NodeProfile::getToleranceSetting)
             .toList();
     return settings.size() > servers.size() / 2
         ? Collections.max(settings)

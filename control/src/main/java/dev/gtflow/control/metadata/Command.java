@@ -17,8 +17,8 @@ public sealed interface Command {
 
   /**
    * Begins a Raft term, which the random {@code clusterId} identifies. The first term's is also
-   * that of the cluster; it lists the {@code bootstrapVoters} as servers that are down, and sets
-   * the {@code featureLevel}.
+   * that of the cluster; it lists the {@code bootstrapVoters} as servers that are down. Each term
+   * raises the cluster's level to at least {@code featureLevel}.
    */
   @Tag(1)
   record BeginTerm(

@@ -174,7 +174,10 @@ public final class Metadata {
 
   /** Returns the quota that this cluster would have with {@code servers}. */
   MachineQuota computeMachineQuota(List<NodeInfo> servers) {
-    return MachineQuota.computeQuota(servers, stripeGroups.maxTolerance(), featureLevel);
+    // Stored commands of a lower level must have the outcome that they had at that level.
+    return featureLevel < FormatLevel.V3
+        ? MachineQuota.UNLIMITED
+        : MachineQuota.computeQuota(servers, stripeGroups.maxTolerance());
   }
 
   public VoterSummary getVoters() {
@@ -220,9 +223,9 @@ public final class Metadata {
     if (command instanceof Command.BeginTerm begin) {
       if (term == 0) {
         clusterId = begin.clusterId();
-        featureLevel = Math.max(featureLevel, begin.featureLevel());
         begin.bootstrapVoters().forEach(nodes::addBootstrapVoter);
       }
+      featureLevel = Math.max(featureLevel, begin.featureLevel());
       term = begin.term();
       leaderId = begin.leaderId();
       lineage = lineage.withTerm(new Lineage.Term(begin.clusterId(), index));

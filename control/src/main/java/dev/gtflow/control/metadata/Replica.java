@@ -12,6 +12,7 @@ import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -203,7 +204,8 @@ public final class Replica implements ClusterView {
 
   @Override
   public int getFeatureLevel() {
-    return getMetadata().getFeatureLevel();
+    // The stored level is lower until this release has committed its first term.
+    return Math.max(FormatLevel.MIN_RUNNING, getMetadata().getFeatureLevel());
   }
 
   @Override

@@ -8,7 +8,6 @@ import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.net.Peer;
-import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,11 +100,10 @@ class StripeGroupPlannerTest {
 
   @ParameterizedTest
   @CsvSource({"90, 176, 44, 64", "91, 176, 45, 66", "354, 176, 176, 256", "1000, 499, 499, 726"})
-  void stripesWidenWithTheClusterFromFormatLevel3(
+  void stripesWidenWithTheCluster(
       int serverCount, int setting, int expectedTolerance, int expectedWidth) {
     List<NodeInfo> servers = createServers(serverCount, 1, setting);
-    StripeGroups before =
-        StripeGroupPlanner.planGroups(StripeGroups.EMPTY, servers, FormatLevel.V2, 1);
+    StripeGroups before = planGroups(StripeGroups.EMPTY, createServers(serverCount, 1, 44), 1);
     StripeGroups after = planGroups(before, servers, 2);
 
     assertThat(servers.get(0).profile().maxTolerance()).isEqualTo(44);
@@ -133,7 +131,7 @@ class StripeGroupPlannerTest {
   }
 
   private static StripeGroups planGroups(StripeGroups current, List<NodeInfo> servers, long seed) {
-    return StripeGroupPlanner.planGroups(current, servers, FormatLevel.CURRENT, seed);
+    return StripeGroupPlanner.planGroups(current, servers, seed);
   }
 
   private static long countMembers(List<String> group, int firstIndex, int endIndex) {

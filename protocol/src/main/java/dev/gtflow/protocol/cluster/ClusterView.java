@@ -29,7 +29,7 @@ public interface ClusterView {
    * Returns the {@link FormatLevel} that every node reads. A new feature must wait for its level.
    */
   default int getFeatureLevel() {
-    return FormatLevel.BASE;
+    return FormatLevel.MIN_RUNNING;
   }
 
   String getLocalNodeId();

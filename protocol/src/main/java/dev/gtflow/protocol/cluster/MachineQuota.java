@@ -1,6 +1,5 @@
 package dev.gtflow.protocol.cluster;
 
-import dev.gtflow.protocol.wire.FormatLevel;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,12 +19,7 @@ public record MachineQuota(int serversPerMachine) {
    * Returns the highest quota that tolerates any minority of machines. With fewer than three
    * machines that minority is empty, so every server counts.
    */
-  public static MachineQuota computeQuota(
-      List<NodeInfo> servers, int maxTolerance, int featureLevel) {
-    // A node of an earlier release would undo the changes of the voters and segments.
-    if (featureLevel < FormatLevel.V3) {
-      return UNLIMITED;
-    }
+  public static MachineQuota computeQuota(List<NodeInfo> servers, int maxTolerance) {
     // The machine of a bootstrap voter is unknown until its first start.
     List<Integer> counts =
         countServersByMachine(servers.stream().filter(server -> server.startId() != 0).toList());

@@ -12,6 +12,13 @@ public enum DisconnectCause {
   OVERFLOW,
   /** The token, the certificate or the protocol version was not accepted. Retrying cannot help. */
   REJECTED,
+  /** The peer runs an earlier release, whose wire version this one does not speak. */
+  OUTDATED,
   /** The peer sent an invalid frame. */
-  MALFORMED
+  MALFORMED;
+
+  /** Returns whether the handshake failed for a reason that only an operator can remove. */
+  public boolean isRejection() {
+    return this == REJECTED || this == OUTDATED;
+  }
 }

@@ -46,7 +46,9 @@ public final class Messenger {
   private static final int RESPONSE_TYPE = 0;
   private static final int FAILURE_TYPE = 1;
 
-  /** Precedes the type of a frame whose {@link FormatLevel} is above the base, and that level. */
+  /**
+   * Precedes the type of a frame whose {@link FormatLevel} is above the minimum, and that level.
+   */
   private static final int LEVEL_PREFIX = 99;
 
   private static final long NO_CALL = 0;
@@ -70,7 +72,7 @@ public final class Messenger {
   private final FrameCounters receivedFrames = new FrameCounters("received");
   private FrameRouter router = FrameRouter.NONE;
   private Predicate<Peer> isOfOtherHistory = peer -> false;
-  private IntSupplier featureLevel = () -> FormatLevel.BASE;
+  private IntSupplier featureLevel = () -> FormatLevel.MIN_RUNNING;
 
   public Messenger(Environment environment) {
     this.environment = environment;
@@ -301,12 +303,12 @@ public final class Messenger {
   }
 
   private List<Bytes> encodeFrame(Peer peer, int typeId, long callId, Object body) {
-    // A client may be of any release.
-    int level = peer.isClient() ? FormatLevel.BASE : featureLevel.getAsInt();
+    // A client may be of any release that can connect.
+    int level = peer.isClient() ? FormatLevel.MIN_RUNNING : featureLevel.getAsInt();
     List<Bytes> parts =
         WireWriter.collectParts(
             writer -> {
-              if (level != FormatLevel.BASE) {
+              if (level != FormatLevel.MIN_RUNNING) {
                 writer.writeVarInt(LEVEL_PREFIX);
                 writer.writeVarInt(level);
               }
@@ -358,7 +360,7 @@ public final class Messenger {
       Object body;
       try {
         typeId = reader.readVarInt();
-        int level = FormatLevel.BASE;
+        int level = FormatLevel.MIN_RUNNING;
         if (typeId == LEVEL_PREFIX) {
           level = reader.readVarInt();
           if (level > FormatLevel.CURRENT && !sender.isClient() && !getLocalPeer().isClient()) {
@@ -368,7 +370,7 @@ public final class Messenger {
                         .formatted(level, FormatLevel.CURRENT, sender)));
             return false;
           }
-          if (level < FormatLevel.BASE || level > FormatLevel.CURRENT) {
+          if (level < FormatLevel.MIN_RUNNING || level > FormatLevel.CURRENT) {
             throw new MalformedDataException("unknown format level " + level);
           }
           typeId = reader.readVarInt();
@@ -425,9 +427,7 @@ public final class Messenger {
     @Override
     public void onDisconnect(Peer peer, DisconnectCause cause, String detail) {
       String code =
-          cause == DisconnectCause.REJECTED
-              ? RequestException.UNAUTHENTICATED
-              : RequestException.DISCONNECTED;
+          cause.isRejection() ? RequestException.UNAUTHENTICATED : RequestException.DISCONNECTED;
       calls.failAll(
           peer, new RequestException(code, "connection to " + peer + " failed: " + detail));
       for (DisconnectListener listener : List.copyOf(disconnectListeners)) {

@@ -208,7 +208,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } catch (MalformedDataException e) {
       close(classifyInvalidInput(), String.valueOf(e.getMessage()));
     } catch (Handshake.RejectedException e) {
-      close(DisconnectCause.REJECTED, String.valueOf(e.getMessage()));
+      close(e.getDisconnectCause(), String.valueOf(e.getMessage()));
     }
     return null;
   }
@@ -291,7 +291,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       network.closeSession(session, cause, detail);
     } else if (dialedSession != null) {
       network.getDialer().handleFailure(dialedSession, cause, detail);
-    } else if (cause == DisconnectCause.REJECTED) {
+    } else if (cause.isRejection()) {
       network.reportRefusal(channel.remoteAddress() + ": " + detail);
     }
     channel.close();

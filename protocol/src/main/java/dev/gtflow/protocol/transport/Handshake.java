@@ -4,6 +4,7 @@ import dev.gtflow.protocol.identity.Membership;
 import dev.gtflow.protocol.identity.PeerPolicy;
 import dev.gtflow.protocol.identity.ProcessIdentity;
 import dev.gtflow.protocol.identity.Refusal;
+import dev.gtflow.protocol.net.DisconnectCause;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.wire.Bytes;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * clearly.
  */
 final class Handshake {
-  static final int WIRE_VERSION = 4;
+  static final int WIRE_VERSION = 5;
   private static final int MAX_STEP_BYTES = 4096;
   private static final int MAX_PROBE_STEP_BYTES = 4 << 20;
 
@@ -63,8 +64,19 @@ final class Handshake {
   static final class RejectedException extends Exception {
     private static final long serialVersionUID = 1;
 
+    private final DisconnectCause disconnectCause;
+
     RejectedException(String reason) {
+      this(DisconnectCause.REJECTED, reason);
+    }
+
+    RejectedException(DisconnectCause disconnectCause, String reason) {
       super(reason);
+      this.disconnectCause = disconnectCause;
+    }
+
+    DisconnectCause getDisconnectCause() {
+      return disconnectCause;
     }
   }
 
@@ -149,13 +161,23 @@ final class Handshake {
     WireReader reader = new WireReader(frame);
     int version = reader.readFixedInt();
     if (version != WIRE_VERSION) {
-      throw reject("wire versions " + version + " and " + WIRE_VERSION + " are incompatible");
+      String reason = describeVersionMismatch(version);
+      // The peer reads the reason only if it comes with the peer's own version.
+      sendStep(new Rejection(reason), version);
+      throw new RejectedException(
+          version < WIRE_VERSION ? DisconnectCause.OUTDATED : DisconnectCause.REJECTED, reason);
     }
     Step step = WireFormat.of(Step.class).read(reader);
     if (step instanceof Rejection rejection) {
       throw new RejectedException(rejection.reason());
     }
     return target == null ? acceptStep(step, mayBeNode) : continueConnecting(step, target);
+  }
+
+  private static String describeVersionMismatch(int peerVersion) {
+    return ("wire versions %d and %d are incompatible; stop all nodes, install the same gtflow"
+            + " release on each, start them, and use that release's client library")
+        .formatted(peerVersion, WIRE_VERSION);
   }
 
   private @Nullable Result continueConnecting(Step step, PeerSession session)
@@ -264,8 +286,12 @@ final class Handshake {
   }
 
   private void sendStep(Step step) {
+    sendStep(step, WIRE_VERSION);
+  }
+
+  private void sendStep(Step step, int version) {
     WireWriter writer = new WireWriter();
-    writer.writeFixedInt(WIRE_VERSION);
+    writer.writeFixedInt(version);
     WireFormat.of(Step.class).write(writer, step);
     output.accept(writer.toBytes());
   }

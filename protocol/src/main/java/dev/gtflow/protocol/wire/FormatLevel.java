@@ -12,10 +12,18 @@ public final class FormatLevel {
 
   public static final int V3 = 3;
 
-  /** The highest level that this release reads and can write. */
-  public static final int CURRENT = V3;
+  public static final int V4 = 4;
 
-  /** The level of handshakes, of clients' messages, and of stored formats that name no level. */
+  /** The highest level that this release reads and can write. */
+  public static final int CURRENT = V4;
+
+  /**
+   * The lowest level at which a cluster of this release runs, and that of all clients' messages. No
+   * node of a lower level can connect, so a cluster takes this level without being finalized.
+   */
+  public static final int MIN_RUNNING = V4;
+
+  /** The level of handshakes, and of stored formats that name no level. */
   public static final int BASE = V2;
 
   private FormatLevel() {}

@@ -9,7 +9,6 @@ import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.monitor.TaskState;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import java.util.concurrent.CompletableFuture;
@@ -70,10 +69,6 @@ final class JobLifecycle {
     }
     if (job.version() != expected.version() || !AdminContext.isSettled(job)) {
       throw AdminContext.createConcurrentChangeError(job);
-    }
-    // From level 3 on, a restore spills what does not fit.
-    if (state == JobState.RUNNING && context.getCluster().getFeatureLevel() < FormatLevel.V3) {
-      TaskLimit.checkResumedState(context.services().cluster(), job);
     }
     return new RestoredClock(context)
         .completeDefinition(job, /* isRetentionPaused= */ false, () -> false)

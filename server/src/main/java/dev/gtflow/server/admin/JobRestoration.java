@@ -11,7 +11,6 @@ import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import java.util.List;
 import java.util.Optional;
@@ -108,11 +107,7 @@ final class JobRestoration {
     } catch (IllegalArgumentException | IllegalStateException e) {
       throw new RequestException(AdminErrors.INVALID_JOB, String.valueOf(e.getMessage()));
     }
-    // Without a stored clock offset, another cluster's records would keep a wrong age.
-    boolean needsClock = request.cut().clusterId() != context.getCluster().getClusterId();
-    if (Math.max(
-            JobDefinitions.getFormatLevel(original), needsClock ? FormatLevel.V3 : FormatLevel.BASE)
-        > context.getCluster().getFeatureLevel()) {
+    if (JobDefinitions.getFormatLevel(original) > context.getCluster().getFeatureLevel()) {
       throw new RequestException(
           AdminErrors.INVALID_REQUEST,
           "the backup needs a newer format than this cluster writes; run \"gtflow cluster finalize\" first");

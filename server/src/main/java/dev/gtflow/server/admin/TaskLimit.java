@@ -1,7 +1,5 @@
 package dev.gtflow.server.admin;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.JobDefinition;
@@ -10,14 +8,10 @@ import dev.gtflow.control.metadata.StateLimits;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
-import dev.gtflow.protocol.cluster.NodeInfo;
-import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.protocol.wire.WireWriter;
-import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -92,42 +86,6 @@ final class TaskLimit {
             "a new task of the stages %s would have %d bytes of state, which does not fit on any node; use more partitions"
                 .formatted(chain.getStageNames(), taskBytes));
       }
-    }
-  }
-
-  /** A stopped job reserves no memory, so its state may no longer fit on its tasks' owners. */
-  static void checkResumedState(ClusterView cluster, JobInfo job) {
-    Map<String, LongSummaryStatistics> sizesByNodeId = new HashMap<>();
-    for (JobInfo other : cluster.getJobs()) {
-      for (TaskId task : other.listTasks()) {
-        long stateBytes =
-            other.id() == job.id()
-                ? cluster.getStateBytes(task)
-                : cluster.getResidentStateBytes(task);
-        cluster
-            .findOwner(task)
-            .ifPresent(
-                owner ->
-                    sizesByNodeId
-                        .computeIfAbsent(owner.id(), id -> new LongSummaryStatistics())
-                        .accept(stateBytes));
-      }
-    }
-    job.listTasks().stream()
-        .filter(task -> cluster.getStateBytes(task) > 0)
-        .flatMap(task -> cluster.findOwner(task).stream())
-        .forEach(owner -> checkNodeState(owner, requireNonNull(sizesByNodeId.get(owner.id()))));
-  }
-
-  private static void checkNodeState(NodeInfo node, LongSummaryStatistics taskSizes) {
-    long limitBytes = node.profile().stateLimitBytes();
-    // Running jobs can exceed the limit by this much too, and a single task must run somewhere.
-    if (taskSizes.getSum() - limitBytes > limitBytes / 2
-        && taskSizes.getSum() > taskSizes.getMax()) {
-      throw new RequestException(
-          AdminErrors.INVALID_REQUEST,
-          "resuming the job would bring the keyed state on node %s to %d MiB, and its limit is %d MiB; start or add nodes, raise the heap size or stop another job"
-              .formatted(node.id(), taskSizes.getSum() >> 20, limitBytes >> 20));
     }
   }
 

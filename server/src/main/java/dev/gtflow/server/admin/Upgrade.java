@@ -13,13 +13,10 @@ import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.UpgradeJob;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.cluster.JobInfo;
-import dev.gtflow.protocol.cluster.JobState;
-import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.server.artifact.JobBuilder;
 import java.util.ArrayList;
@@ -160,40 +157,11 @@ final class Upgrade {
         .thenCompose(
             plan -> {
               TaskLimit.checkPlanChange(context.getCluster(), oldDefinition.plan(), plan.plan());
-              checkReaddedSources(plan.plan());
               if (plan.migration().isPresent()) {
-                checkNodeReleases();
                 TaskLimit.checkRetiredTasks(context.getCluster(), oldDefinition, plan.plan());
               }
               return checkLosses(plan.losses()).thenApply(checked -> plan);
             });
-  }
-
-  /** The importing tasks apply a migration's rules, and earlier releases lose data in that. */
-  private void checkNodeReleases() {
-    List<String> nodeIds =
-        context.getCluster().getNodes().stream()
-            .filter(node -> node.profile().formatLevel() < FormatLevel.V3)
-            .map(NodeInfo::id)
-            .toList();
-    if (context.getCluster().getFeatureLevel() < FormatLevel.V3 && !nodeIds.isEmpty()) {
-      throw new RequestException(
-          AdminErrors.JOB_REJECTED,
-          "this upgrade migrates state; first upgrade gtflow on the nodes " + nodeIds);
-    }
-  }
-
-  /** Below level 3, only a running relay forgets the positions of a removed source. */
-  private void checkReaddedSources(ExecutionPlan plan) {
-    List<String> names = oldDefinition.listReaddedSources(plan);
-    if (!names.isEmpty()
-        && context.getCluster().getFeatureLevel() < FormatLevel.V3
-        && context.getJob(request.job()).state() == JobState.STOPPED) {
-      throw new RequestException(
-          AdminErrors.JOB_REJECTED,
-          "the stopped job had sources named %s before; first run \"cluster finalize\", or choose other names"
-              .formatted(names));
-    }
   }
 
   /** The check is recorded in the metadata as an upload is, so that an abort finds it. */

@@ -16,7 +16,6 @@ import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.RecordCursor;
 import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.server.relay.NumberedRecords;
@@ -48,8 +47,6 @@ public final class RecordEndpoints {
   /** A node that is cut off must release its producers, or their keys would look idle. */
   private final JobCalls sendCalls;
 
-  private final ControlPlane control;
-
   /** Main loop only. */
   private final Map<SubmissionQueue, BulkSubmissions> submissions = new HashMap<>();
 
@@ -58,7 +55,6 @@ public final class RecordEndpoints {
       Environment environment, ClusterConnection connection, ControlPlane control) {
     calls = new JobCalls(connection);
     sendCalls = new JobCalls(connection, () -> !control.isConnected());
-    this.control = control;
     pages = new SinkPages(environment, calls);
   }
 
@@ -197,12 +193,9 @@ public final class RecordEndpoints {
         sequence, RecordCursor.countRecords(lines.toBytes()), lines.toBytes());
   }
 
-  private void checkAbandonment(NumberedRecords body) {
+  private static void checkAbandonment(NumberedRecords body) {
     if (body.recordCount() > 0) {
       throw createBadRequest("a request with abandon=true must have an empty body");
-    }
-    if (control.getClusterView().getFeatureLevel() < FormatLevel.V3) {
-      throw createBadRequest("abandon=true works only after \"gtflow cluster finalize\"");
     }
   }
 

@@ -258,6 +258,10 @@ final class StartupCheck {
     if (conflict.isPresent()) {
       poll.stopPolling();
       result.completeExceptionally(new IllegalStateException(conflict.get()));
+    } else if (mayHaveOutdatedMajority()) {
+      progress =
+          "%s run an earlier release; stop all nodes, install the same gtflow release on each, and start them"
+              .formatted(poll.listOutdatedPeers());
     } else if (poll.hasTriedAll()) {
       Optional<Decision> decision =
           identity.getClusterId() == 0
@@ -268,6 +272,15 @@ final class StartupCheck {
         result.complete(decision.get());
       }
     }
+  }
+
+  /**
+   * Servers of an earlier release cannot answer. This server leaves its disk unchanged while they
+   * may be the cluster, so that it can return to that release, and it founds no second cluster.
+   */
+  private boolean mayHaveOutdatedMajority() {
+    return !poll.listOutdatedPeers().isEmpty()
+        && (identity.getClusterId() == 0 || !hasMajorityOfWitnesses());
   }
 
   private Optional<String> findAddressConflict() {

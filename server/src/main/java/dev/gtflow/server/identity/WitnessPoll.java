@@ -3,10 +3,12 @@ package dev.gtflow.server.identity;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.identity.ProcessIdentity;
 import dev.gtflow.protocol.identity.SupersededException;
+import dev.gtflow.protocol.net.DisconnectCause;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
@@ -18,6 +20,7 @@ import dev.gtflow.server.identity.WitnessMessages.SaveClaim;
 import dev.gtflow.server.identity.WitnessMessages.WitnessReply;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +43,8 @@ final class WitnessPoll {
   private final Set<Peer> firstAttempts = new HashSet<>();
   private final Map<Peer, WitnessReply> replies = new LinkedHashMap<>();
   private final Map<Peer, HistoryComparison.Witness> histories = new LinkedHashMap<>();
+  private final Set<Peer> outdatedPeers = new LinkedHashSet<>();
+  private final Cancellable disconnectListener;
   private Optional<String> addressProblem = Optional.of("no other server has answered");
   private boolean isVerifyingAddress;
   private boolean isStopped;
@@ -52,6 +57,7 @@ final class WitnessPoll {
     this.identity = identity;
     this.listener = listener;
     loop = environment.getMainLoop();
+    disconnectListener = messenger.addDisconnectListener(this::handleDisconnect);
   }
 
   void addWitness(Peer peer) {
@@ -81,8 +87,22 @@ final class WitnessPoll {
     return addressProblem;
   }
 
+  /** Returns the witnesses whose latest handshake was that of an earlier release. */
+  List<Peer> listOutdatedPeers() {
+    return List.copyOf(outdatedPeers);
+  }
+
   void stopPolling() {
     isStopped = true;
+    disconnectListener.cancel();
+  }
+
+  private void handleDisconnect(Peer peer, DisconnectCause cause, String detail) {
+    if (cause == DisconnectCause.OUTDATED && polledPeers.contains(peer)) {
+      outdatedPeers.add(peer);
+    } else if (cause == DisconnectCause.REFUSED) {
+      outdatedPeers.remove(peer);
+    }
   }
 
   /** Completes when each witness that answered has persisted the published claim, or timed out. */
@@ -133,6 +153,7 @@ final class WitnessPoll {
     firstAttempts.remove(peer);
     if (reply != null) {
       replies.put(peer, reply);
+      outdatedPeers.remove(peer);
       if (history == null) {
         histories.remove(peer);
       } else {

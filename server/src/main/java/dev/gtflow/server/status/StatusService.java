@@ -19,7 +19,6 @@ import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.ServerAddress;
-import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.monitor.TaskStatus;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.storage.node.Storage;
@@ -234,8 +233,7 @@ public final class StatusService {
   }
 
   private Optional<String> findSharedMachine() {
-    if (services.cluster().getFeatureLevel() >= FormatLevel.V3
-        && MachineQuota.countMinorityMachines(services.cluster().getServers()) > 0) {
+    if (MachineQuota.countMinorityMachines(services.cluster().getServers()) > 0) {
       return Optional.empty();
     }
     Set<String> machines = new HashSet<>();

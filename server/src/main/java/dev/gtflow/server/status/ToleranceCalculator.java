@@ -4,7 +4,6 @@ import dev.gtflow.control.ControlPlane;
 import dev.gtflow.protocol.admin.ClusterStatus.FaultTolerance;
 import dev.gtflow.protocol.cluster.MachineQuota;
 import dev.gtflow.protocol.cluster.NodeInfo;
-import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.storage.Tolerance;
 import dev.gtflow.storage.node.Storage;
 import java.util.List;
@@ -49,8 +48,8 @@ final class ToleranceCalculator {
             Math.min(present, countToleratedMachines(healthyServers, isFailed, spareVoterCount)));
     int configured = logs.configured();
     int minorityCount = MachineQuota.countMinorityMachines(control.getClusterView().getServers());
-    // On one or two machines, or before the machine quota applies, the warnings count processes.
-    if (minorityCount > 0 && control.getClusterView().getFeatureLevel() >= FormatLevel.V3) {
+    // On one or two machines, the warnings count processes.
+    if (minorityCount > 0) {
       configured = Math.min(configured, minorityCount);
       present = machineTolerance;
     }

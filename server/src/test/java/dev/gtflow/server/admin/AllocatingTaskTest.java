@@ -99,7 +99,6 @@ class AllocatingTaskTest {
   }
 
   private SimulatedProcess pauseOwnerInCall(Duration callDuration) {
-    cluster.awaitResult(cluster.admin.finalizeUpgrade());
     cluster.awaitResult(
         cluster.admin.deployJob(
             AdminCluster.JOB,

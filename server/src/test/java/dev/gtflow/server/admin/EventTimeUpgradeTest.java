@@ -9,9 +9,7 @@ import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.UpgradeOptions;
-import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.server.admin.InvoiceJob.Invoice;
 import dev.gtflow.testsupport.KnownIssue;
@@ -357,29 +355,6 @@ class EventTimeUpgradeTest {
     upgradeJob(createOptions(Map.of("renamedCustomer", "c2999")).withRegrouping());
 
     assertThat(closeAndReadInvoices()).hasSize(3000).contains(new Invoice("c2999", 1));
-  }
-
-  @Test
-  @KnownIssue(
-      title = "A key selector that changes only a few keys can pass unnoticed",
-      failurePattern = "Expecting code to raise a throwable")
-  void refusesAKeySelectorForStateFromBeforeTheFinalization() {
-    AdminCluster earlier =
-        new AdminCluster(
-            1,
-            false,
-            TaskSettings.DEFAULT,
-            simulator -> new InvoiceJob(),
-            new NodeProfile("", 1, Long.MAX_VALUE, FormatLevel.V2));
-    earlier.awaitResult(earlier.deployJob(Map.of()));
-    earlier.awaitResult(earlier.sendLines(formatCharge("c ", 0, 1)));
-    earlier.awaitResult(earlier.admin.flushJob(AdminCluster.JOB, AdminCluster.TIMEOUT));
-    List.of("a", "b", "c").forEach(nodeId -> earlier.restartNode(nodeId, NodeProfile.DEFAULT));
-    earlier.simulator.runFor(Duration.ofSeconds(20));
-    earlier.awaitResult(earlier.admin.finalizeUpgrade());
-
-    assertThatThrownBy(() -> earlier.awaitResult(earlier.upgradeJob(Map.of("stripsKeys", "true"))))
-        .hasMessageContaining("--allow-regrouping");
   }
 
   @Test

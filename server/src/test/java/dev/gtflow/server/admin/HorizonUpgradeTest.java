@@ -12,7 +12,6 @@ import dev.gtflow.api.format.RecordFormat;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.cluster.NodeProfile;
-import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
@@ -35,11 +34,10 @@ class HorizonUpgradeTest {
           1,
           false,
           TaskSettings.DEFAULT,
-          simulator -> (pipeline, parameters) -> defineJob(pipeline, parameters, simulator),
-          new NodeProfile("", 1, Long.MAX_VALUE, FormatLevel.V2));
+          simulator -> (pipeline, parameters) -> defineJob(pipeline, parameters, simulator));
 
   @Test
-  void aShorterHorizonAppliesToAJobThatWasStoppedDuringTheFinalization() {
+  void aShorterHorizonAppliesToAStoppedJob() {
     cluster.awaitResult(
         cluster.admin.deployJob(
             AdminCluster.JOB,
@@ -49,7 +47,6 @@ class HorizonUpgradeTest {
     cluster.awaitResult(cluster.admin.changeJob(AdminCluster.JOB, ChangeJob.Action.STOP));
     List.of("a", "b", "c").forEach(nodeId -> cluster.restartNode(nodeId, NodeProfile.DEFAULT));
     cluster.simulator.runFor(Duration.ofSeconds(20));
-    cluster.awaitResult(cluster.admin.finalizeUpgrade());
 
     decodingNanos = Duration.ofMillis(1).toNanos();
     cluster.awaitResult(cluster.upgradeJob(Map.of("hours", "1")));

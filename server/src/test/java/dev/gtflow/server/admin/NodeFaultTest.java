@@ -12,11 +12,8 @@ import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.TaskSummary;
-import dev.gtflow.protocol.cluster.NodeProfile;
-import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.rpc.Messenger;
-import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.SimulatedProcess;
@@ -89,7 +86,6 @@ class NodeFaultTest {
                     })
                 .writeTo("sums", Guarantee.unordered().exactlyOnce());
     AdminCluster failing = new AdminCluster(1, false, TaskSettings.DEFAULT, simulator -> job);
-    failing.awaitResult(failing.admin.finalizeUpgrade());
     failing.awaitResult(failing.deployJob(Map.of()));
     CompletableFuture<Void> sent = failing.sendLines("key\u001b");
     failing.simulator.runFor(Duration.ofSeconds(5));
@@ -200,7 +196,6 @@ class NodeFaultTest {
 
   @Test
   void clientThatCannotReachANodeMovesOnlyTheTasksOfItsJob() {
-    cluster.awaitResult(cluster.admin.finalizeUpgrade());
     cluster.awaitResult(cluster.deployJob(Map.of()));
     cluster.awaitResult(cluster.admin.deployJob("other", AdminCluster.JAR, DeployOptions.DEFAULT));
     cluster.simulator.runFor(Duration.ofSeconds(10));
@@ -236,31 +231,6 @@ class NodeFaultTest {
     disk.setCapacityBytes(1L << 40);
     cluster.simulator.runFor(Duration.ofSeconds(20));
     assertThat(cluster.getJob().tasks()).extracting(TaskSummary::node).contains("c");
-  }
-
-  @Test
-  void statusWarnsOfStateThatNoOtherNodeCanHoldAndItsTaskWaitsIfItCannotSpill() {
-    NodeProfile profile = new NodeProfile("", StripeGroups.MAX_TOLERANCE, 2 << 20, FormatLevel.V2);
-    AdminCluster unfinalized =
-        new AdminCluster(1, false, TaskSettings.DEFAULT, unused -> new SumJob(), profile);
-    unfinalized.simulator.runFor(Duration.ofSeconds(20));
-    unfinalized.awaitResult(unfinalized.deployJob(Map.of()));
-    unfinalized.awaitResult(
-        unfinalized.sendLines(
-            IntStream.range(0, 4000)
-                .mapToObj(index -> "k".repeat(1000) + index + ",1")
-                .toArray(String[]::new)));
-    unfinalized.simulator.runFor(Duration.ofSeconds(5));
-    assertThat(unfinalized.getStatus().tolerance().present()).isZero();
-    assertThat(unfinalized.getStatus().warnings())
-        .anyMatch(warning -> warning.contains("could not hold"));
-
-    unfinalized.getProcess("c").kill();
-    unfinalized.simulator.runFor(Duration.ofSeconds(10));
-    assertThat(unfinalized.getJob().stallCause()).contains("waits for a running node with memory");
-
-    unfinalized.restartNode("c");
-    assertThat(unfinalized.flushAndReadTotals()).hasSize(4000);
   }
 
   private List<Long> listEpochs(String jobName) {

@@ -1,7 +1,6 @@
 package dev.gtflow.server.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.api.Guarantee;
 import dev.gtflow.api.JobParameters;
@@ -11,10 +10,8 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.operator.Output;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.cluster.NodeProfile;
-import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.spec.TaskSettings;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -27,7 +24,7 @@ class RecordedStateSizeTest {
 
   @Test
   void retiredTasksDoNotBlockAFailover() {
-    AdminCluster cluster = createCluster(FormatLevel.CURRENT, 200);
+    AdminCluster cluster = createCluster(200);
     for (int partitionCount : new int[] {6, 9, 12}) {
       cluster.awaitResult(cluster.admin.repartitionJob(JOB, Optional.of(partitionCount), Map.of()));
       cluster.simulator.runFor(SETTLE_TIME);
@@ -40,22 +37,8 @@ class RecordedStateSizeTest {
   }
 
   @Test
-  void stoppedJobThatCannotSpillResumesOnlyIfItFits() {
-    AdminCluster cluster = createUndersizedCluster(FormatLevel.V2);
-    assertThatThrownBy(
-            () -> cluster.awaitResult(cluster.admin.changeJob(JOB, ChangeJob.Action.RESUME)))
-        .hasMessageContaining("resuming the job would bring the keyed state");
-
-    NodeProfile profile =
-        new NodeProfile("", 1, NodeProfile.DEFAULT.stateLimitBytes(), FormatLevel.V2);
-    List.of("a", "c").forEach(nodeId -> cluster.restartNode(nodeId, profile));
-    cluster.simulator.runFor(Duration.ofMinutes(2));
-    assertJobResumes(cluster);
-  }
-
-  @Test
   void stoppedJobThatCanSpillResumesWithoutFitting() {
-    assertJobResumes(createUndersizedCluster(FormatLevel.V3));
+    assertJobResumes(createUndersizedCluster());
   }
 
   private static void assertJobResumes(AdminCluster cluster) {
@@ -65,26 +48,26 @@ class RecordedStateSizeTest {
   }
 
   /** Stops the job, which then reserves no memory, and leaves too little memory for its state. */
-  private static AdminCluster createUndersizedCluster(int formatLevel) {
-    AdminCluster cluster = createCluster(formatLevel, 450);
+  private static AdminCluster createUndersizedCluster() {
+    AdminCluster cluster = createCluster(450);
     cluster.awaitResult(cluster.admin.changeJob(JOB, ChangeJob.Action.STOP));
     assertThat(cluster.getStatus().tolerance().present()).isEqualTo(1);
 
-    cluster.restartNode("a", new NodeProfile("", 1, 3 << 20, formatLevel));
+    cluster.restartNode("a", new NodeProfile("", 1, 3 << 20));
     cluster.simulator.runFor(SETTLE_TIME);
     cluster.getProcess("c").kill();
     assertThat(cluster.readTotals("sums")).hasSize(450);
     return cluster;
   }
 
-  private static AdminCluster createCluster(int formatLevel, int keyCount) {
+  private static AdminCluster createCluster(int keyCount) {
     AdminCluster cluster =
         new AdminCluster(
             1,
             false,
             TaskSettings.DEFAULT,
             simulator -> RecordedStateSizeTest::defineJob,
-            new NodeProfile("", 1, 10 << 20, formatLevel));
+            new NodeProfile("", 1, 10 << 20));
     cluster.simulator.runFor(SETTLE_TIME);
     cluster.awaitResult(cluster.deployJob(Map.of()));
     cluster.awaitResult(

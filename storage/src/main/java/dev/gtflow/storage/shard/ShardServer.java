@@ -15,7 +15,6 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.rpc.Messenger;
-import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.storage.StorageSettings;
 import dev.gtflow.storage.journal.Journal;
 import dev.gtflow.storage.journal.LogMarks;
@@ -213,7 +212,7 @@ public final class ShardServer {
           append.marks(),
           isDurable ->
               sendResult(owner, append, isDurable ? AppendStatus.DURABLE : AppendStatus.DISK_FULL));
-    } else if (view.getFeatureLevel() >= FormatLevel.V3) {
+    } else {
       sendResult(owner, append, AppendStatus.OVERLOADED);
     }
   }

@@ -2,7 +2,6 @@ package dev.gtflow.simulation;
 
 import static dev.gtflow.simulation.DeployedJob.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.api.Guarantee;
 import dev.gtflow.api.JobParameters;
@@ -16,7 +15,6 @@ import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.Locale;
@@ -28,8 +26,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An unfused job that changes its keys to lower case, on a cluster of the previous release. */
-class UnfinalizedJobTest {
+/** An unfused job that changes its keys to lower case. */
+class ChangedKeyJobTest {
   private static final Key<String> KEY = Key.ofString("key");
 
   private final Simulator simulator = new Simulator(1);
@@ -37,36 +35,16 @@ class UnfinalizedJobTest {
       new SimulatedCluster(
           simulator,
           ClusterShape.createDefault(3, ControlSettings.DEFAULT_FAILURE_TIMEOUT),
-          (jar, parameters) -> Jobs.build(UnfinalizedJobTest::defineJob, parameters));
+          (jar, parameters) -> Jobs.build(ChangedKeyJobTest::defineJob, parameters));
   private DeployedJob job;
 
   @BeforeEach
   void deployJob() {
-    cluster.getServers().forEach(server -> restartServer(server, FormatLevel.V2));
     job =
         new DeployedJob(
             simulator,
             cluster,
             new DeployOptions(Map.of(), Optional.of(3), Map.of(), false, Map.of()));
-  }
-
-  @Test
-  void refusesAMigrationUntilEveryNodeIsUpgraded() {
-    UpgradeOptions migration =
-        new UpgradeOptions(Map.of("stage", "renamed"), Map.of(), false)
-            .withRules(Map.of("unique", "renamed"), Map.of());
-    cluster.getServers().stream()
-        .limit(2)
-        .forEach(server -> restartServer(server, FormatLevel.CURRENT));
-    simulator.runFor(Duration.ofSeconds(20));
-
-    assertThatThrownBy(() -> simulator.await(job.startUpgrade(migration), TIMEOUT))
-        .hasMessageContaining("first upgrade gtflow on the nodes [server-2]");
-
-    restartServer(cluster.getServers().get(2), FormatLevel.CURRENT);
-    simulator.runFor(Duration.ofSeconds(20));
-    simulator.await(job.startUpgrade(migration), TIMEOUT);
-    assertThat(job.getPlan().graph().findStage("renamed")).isPresent();
   }
 
   @Test
@@ -103,8 +81,6 @@ class UnfinalizedJobTest {
   @ValueSource(strings = {"true", "false"})
   void aRenamedStageWithAChangedKeyStaysUnfused(String deduplicates) {
     simulator.await(job.startChange(ChangeJob.Action.DELETE), TIMEOUT);
-    cluster.getServers().forEach(server -> restartServer(server, FormatLevel.CURRENT));
-    simulator.runFor(Duration.ofSeconds(20));
     job =
         new DeployedJob(
             simulator,
@@ -135,11 +111,6 @@ class UnfinalizedJobTest {
     producer.append(
         IntStream.range(0, 20).mapToObj(format::formatted).map(Bytes::encodeUtf8).toList());
     simulator.runFor(Duration.ofSeconds(10));
-  }
-
-  private static void restartServer(SimulatedNode server, int formatLevel) {
-    server.setFormatLevel(formatLevel);
-    server.restartProcess();
   }
 
   private static void defineJob(Pipeline pipeline, JobParameters parameters) {
