@@ -16,6 +16,7 @@ import dev.gtflow.api.operator.Operator;
 import dev.gtflow.api.operator.Output;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
+import dev.gtflow.api.state.OrderedMapState;
 import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
 import java.lang.reflect.Proxy;
@@ -80,6 +81,14 @@ final class DeclarationContext implements KeyedContext<Object>, InternalStates {
   @SuppressWarnings("unchecked")
   public <M, V> MapState<M, V> getMapState(String name, Codec<M> keyCodec, Codec<V> valueCodec) {
     return declareState(MapState.class, name, StateSpec.Kind.MAP, keyCodec, valueCodec);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <M, V> OrderedMapState<M, V> getOrderedMapState(
+      String name, Codec<M> idCodec, Codec<V> valueCodec) {
+    return declareState(
+        OrderedMapState.class, name, StateSpec.Kind.ORDERED_MAP, Codecs.LONG, idCodec, valueCodec);
   }
 
   @Override

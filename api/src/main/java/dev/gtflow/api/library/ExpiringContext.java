@@ -11,6 +11,7 @@ import dev.gtflow.api.operator.Output;
 import dev.gtflow.api.state.KeyedState;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
+import dev.gtflow.api.state.OrderedMapState;
 import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
 import java.time.Duration;
@@ -90,6 +91,12 @@ final class ExpiringContext<K> implements KeyedContext<K> {
   @Override
   public <M, V> MapState<M, V> getMapState(String name, Codec<M> keyCodec, Codec<V> valueCodec) {
     return trackState(delegate.getMapState(name, keyCodec, valueCodec));
+  }
+
+  @Override
+  public <M, V> OrderedMapState<M, V> getOrderedMapState(
+      String name, Codec<M> idCodec, Codec<V> valueCodec) {
+    return trackState(delegate.getOrderedMapState(name, idCodec, valueCodec));
   }
 
   @Override

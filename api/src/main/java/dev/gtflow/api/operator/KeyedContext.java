@@ -3,6 +3,7 @@ package dev.gtflow.api.operator;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
+import dev.gtflow.api.state.OrderedMapState;
 import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
 import java.time.Duration;
@@ -19,6 +20,9 @@ public interface KeyedContext<K> extends StageContext {
   <T> ListState<T> getListState(String name, Codec<T> elementCodec);
 
   <M, V> MapState<M, V> getMapState(String name, Codec<M> keyCodec, Codec<V> valueCodec);
+
+  <M, V> OrderedMapState<M, V> getOrderedMapState(
+      String name, Codec<M> idCodec, Codec<V> valueCodec);
 
   /** Returns state with one {@code long} for each constant of {@code fields}. */
   <F extends Enum<F>> RowState<F> getRowState(String name, Class<F> fields);

@@ -180,6 +180,15 @@ public final class KeyImage {
       case VALUE -> createContainerSchema(Schema.Kind.OPTIONAL, state.schemas());
       case LIST -> createContainerSchema(Schema.Kind.LIST, state.schemas());
       case MAP -> createContainerSchema(Schema.Kind.MAP, state.schemas());
+      case ORDERED_MAP ->
+          createContainerSchema(
+              Schema.Kind.LIST,
+              List.of(
+                  createRecordSchema(
+                      List.of(
+                          new Schema.Field("position", number),
+                          new Schema.Field("id", state.schemas().get(1)),
+                          new Schema.Field("value", state.schemas().get(2))))));
       case ROW ->
           createContainerSchema(
               Schema.Kind.OPTIONAL,

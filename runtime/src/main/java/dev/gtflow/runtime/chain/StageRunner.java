@@ -19,6 +19,7 @@ import dev.gtflow.api.operator.Operator;
 import dev.gtflow.api.operator.Output;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
+import dev.gtflow.api.state.OrderedMapState;
 import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.runtime.state.CountColumn;
@@ -268,6 +269,13 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
   @Override
   public <M, V> MapState<M, V> getMapState(String name, Codec<M> keyCodec, Codec<V> valueCodec) {
     return invocation.store.createMapState(StateNames.ofState(stage, name), keyCodec, valueCodec);
+  }
+
+  @Override
+  public <M, V> OrderedMapState<M, V> getOrderedMapState(
+      String name, Codec<M> idCodec, Codec<V> valueCodec) {
+    return invocation.store.createOrderedMapState(
+        StateNames.ofState(stage, name), idCodec, valueCodec);
   }
 
   @Override

@@ -226,6 +226,7 @@ public final class StateMigration {
       case VALUE -> source.createValueState(name, codecs.get(0));
       case LIST -> source.createListState(name, codecs.get(0));
       case MAP -> source.createMapState(name, codecs.get(0), codecs.get(1));
+      case ORDERED_MAP -> source.createOrderedMapState(name, codecs.get(1), codecs.get(2));
       case ROW -> source.createRowState(name, state.schemas().get(0).constants().size());
       case TIMER -> source.createTimers(name);
       case IDLE_TIMER -> source.createIdleTimers(name, 0, () -> 0);
@@ -283,7 +284,11 @@ public final class StateMigration {
     return entry -> {
       List<Object> converted = new ArrayList<>();
       for (int index = 0; index < entry.size(); index++) {
-        byte[] stored = (byte[]) entry.get(index);
+        // Only the position of an ordered map's entry is not in its encoded form.
+        byte[] stored =
+            entry.get(index) instanceof Long position
+                ? Codecs.LONG.encode(position)
+                : (byte[]) entry.get(index);
         byte[] value = converters.get(index).convertRecord(stored, 0, stored.length);
         converted.add(codecs.get(index).decode(value, 0, value.length));
       }

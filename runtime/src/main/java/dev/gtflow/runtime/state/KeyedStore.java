@@ -8,6 +8,7 @@ import dev.gtflow.api.internal.graph.StateSpec;
 import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
+import dev.gtflow.api.state.OrderedMapState;
 import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.protocol.wire.Bytes;
@@ -137,6 +138,14 @@ public final class KeyedStore implements CheckpointParticipant {
   public <M, V> MapState<M, V> createMapState(String name, Codec<M> keyCodec, Codec<V> valueCodec) {
     MapState<M, V> state = addColumn(name, new MapColumn<>(this, keyCodec, valueCodec));
     accessorsByName.put(name, StateAccessor.ofMap(state, keyCodec, valueCodec));
+    return state;
+  }
+
+  public <M, V> OrderedMapState<M, V> createOrderedMapState(
+      String name, Codec<M> idCodec, Codec<V> valueCodec) {
+    OrderedMapState<M, V> state =
+        new OrderedMap<>(addColumn(name, new CollectionColumn(this)), idCodec, valueCodec);
+    accessorsByName.put(name, StateAccessor.ofOrderedMap(state, idCodec, valueCodec));
     return state;
   }
 
@@ -390,6 +399,7 @@ public final class KeyedStore implements CheckpointParticipant {
           case LIST -> new ListColumn<>(this, Codecs.BYTES);
           case MAP -> new MapColumn<>(this, Codecs.BYTES, Codecs.BYTES);
           case ROW -> new RowColumn<>(this, state.schemas().get(0).constants().size());
+          case ORDERED_MAP -> new CollectionColumn(this);
           case TIMER -> new TimerColumn(this);
           case IDLE_TIMER -> new RowColumn<>(this, IdleTimerColumn.Field.values().length);
           case RECORD_COUNT -> new CountColumn(this);

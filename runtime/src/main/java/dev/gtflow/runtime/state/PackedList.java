@@ -1,12 +1,12 @@
 package dev.gtflow.runtime.state;
 
-import static dev.gtflow.runtime.state.PackedBytes.addToInt;
-import static dev.gtflow.runtime.state.PackedBytes.computeItemSize;
-import static dev.gtflow.runtime.state.PackedBytes.getInt;
-import static dev.gtflow.runtime.state.PackedBytes.getItem;
-import static dev.gtflow.runtime.state.PackedBytes.setInt;
-import static dev.gtflow.runtime.state.PackedBytes.setItem;
-import static dev.gtflow.runtime.state.PackedBytes.skipItem;
+import static dev.gtflow.runtime.collection.PackedBytes.addToInt;
+import static dev.gtflow.runtime.collection.PackedBytes.computeItemSize;
+import static dev.gtflow.runtime.collection.PackedBytes.getInt;
+import static dev.gtflow.runtime.collection.PackedBytes.getItem;
+import static dev.gtflow.runtime.collection.PackedBytes.setInt;
+import static dev.gtflow.runtime.collection.PackedBytes.setItem;
+import static dev.gtflow.runtime.collection.PackedBytes.skipItem;
 
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;

@@ -4,6 +4,7 @@ import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
+import dev.gtflow.api.state.OrderedMapState;
 import dev.gtflow.api.state.ValueState;
 import java.util.Iterator;
 import java.util.List;
@@ -16,7 +17,7 @@ import java.util.function.LongSupplier;
 /**
  * Any kind of state of the selected key, as a sequence of entries.
  *
- * @param codecs one for each part of an entry; only a map's entries have two
+ * @param codecs one for each part of an entry: two for a map, and three for an ordered map
  * @param scanner passes every entry to its argument
  * @param adder adds an entry, or replaces the only one
  */
@@ -56,6 +57,28 @@ public record StateAccessor(
                 "two entries of a map state would have the key " + entry.get(0));
           }
           state.put((M) entry.get(0), (V) entry.get(1));
+        },
+        state::clear);
+  }
+
+  @SuppressWarnings("unchecked") // Every part of an entry comes from its codec.
+  static <M, V> StateAccessor ofOrderedMap(
+      OrderedMapState<M, V> state, Codec<M> idCodec, Codec<V> valueCodec) {
+    Codec<?> positionCodec = Codecs.LONG;
+    return new StateAccessor(
+        List.of((Codec<Object>) positionCodec, (Codec<Object>) idCodec, (Codec<Object>) valueCodec),
+        visitor ->
+            state.forEachInRange(
+                Long.MIN_VALUE,
+                Long.MAX_VALUE,
+                entry -> visitor.accept(List.of(entry.position(), entry.id(), entry.value()))),
+        entry -> {
+          if (state.get((Long) entry.get(0), (M) entry.get(1)) != null) {
+            throw new IllegalArgumentException(
+                "two entries of an ordered map state would have position %s and id %s"
+                    .formatted(entry.get(0), entry.get(1)));
+          }
+          state.put((Long) entry.get(0), (M) entry.get(1), (V) entry.get(2));
         },
         state::clear);
   }

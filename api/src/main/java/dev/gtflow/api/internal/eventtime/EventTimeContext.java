@@ -10,6 +10,7 @@ import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.api.operator.Output;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
+import dev.gtflow.api.state.OrderedMapState;
 import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
 import java.time.Duration;
@@ -167,6 +168,12 @@ final class EventTimeContext<K> implements KeyedContext<K> {
   @Override
   public <M, V> MapState<M, V> getMapState(String name, Codec<M> keyCodec, Codec<V> valueCodec) {
     return stage.getMapState(name, keyCodec, valueCodec);
+  }
+
+  @Override
+  public <M, V> OrderedMapState<M, V> getOrderedMapState(
+      String name, Codec<M> idCodec, Codec<V> valueCodec) {
+    return stage.getOrderedMapState(name, idCodec, valueCodec);
   }
 
   @Override

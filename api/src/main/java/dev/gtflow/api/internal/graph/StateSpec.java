@@ -6,7 +6,8 @@ import java.util.List;
 /**
  * A keyed state that a stage declares.
  *
- * @param schemas the value's or element's schema; a map's key and value; the enum of a row's fields
+ * @param schemas the value's or element's schema; a map's key and value; an ordered map's position,
+ *     id and value; the enum of a row's fields
  */
 public record StateSpec(String name, Kind kind, List<Schema> schemas) {
   /** The name of the only state of a {@code lookupJoin}. */
@@ -23,6 +24,7 @@ public record StateSpec(String name, Kind kind, List<Schema> schemas) {
     ROW,
     TIMER,
     IDLE_TIMER,
-    RECORD_COUNT
+    RECORD_COUNT,
+    ORDERED_MAP
   }
 }

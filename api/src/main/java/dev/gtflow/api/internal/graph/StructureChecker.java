@@ -70,10 +70,10 @@ final class StructureChecker {
         .ifPresent(
             key -> checkKey("key \"%s\" of %s".formatted(key.name(), subject), key.schema()));
     for (StateSpec state : stage.states()) {
-      if (state.kind() == StateSpec.Kind.MAP) {
+      if (state.kind() == StateSpec.Kind.MAP || state.kind() == StateSpec.Kind.ORDERED_MAP) {
         checkKey(
             "the key of state \"%s\" of %s".formatted(state.name(), subject),
-            state.schemas().get(0));
+            state.schemas().get(state.schemas().size() - 2));
       }
     }
     checkSchemaDepths(subject, stage);

@@ -1,12 +1,12 @@
-package dev.gtflow.runtime.state;
+package dev.gtflow.runtime.collection;
 
 import dev.gtflow.api.codec.Text;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
-/** The header fields and length-prefixed items of {@link MapBucket} and {@link PackedList}. */
-final class PackedBytes {
+/** The header fields and length-prefixed items of collections that are packed in byte arrays. */
+public final class PackedBytes {
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
@@ -15,34 +15,34 @@ final class PackedBytes {
 
   private PackedBytes() {}
 
-  static int getInt(byte[] bytes, int position) {
+  public static int getInt(byte[] bytes, int position) {
     return (int) INT.get(bytes, position);
   }
 
-  static void setInt(byte[] bytes, int position, int value) {
+  public static void setInt(byte[] bytes, int position, int value) {
     INT.set(bytes, position, value);
   }
 
-  static void addToInt(byte[] bytes, int position, int amount) {
+  public static void addToInt(byte[] bytes, int position, int amount) {
     setInt(bytes, position, getInt(bytes, position) + amount);
   }
 
-  static int computeItemSize(int length) {
+  public static int computeItemSize(int length) {
     return length + (length < LONG_LENGTH_MARK ? 1 : 1 + Integer.BYTES);
   }
 
-  static Text getItem(byte[] bytes, int position) {
+  public static Text getItem(byte[] bytes, int position) {
     int length = getLength(bytes, position);
     return Text.wrap(bytes, position + computeItemSize(length) - length, length);
   }
 
   /** Returns the position after the item. */
-  static int skipItem(byte[] bytes, int position) {
+  public static int skipItem(byte[] bytes, int position) {
     return position + computeItemSize(getLength(bytes, position));
   }
 
   /** Returns the position after the item. */
-  static int setItem(byte[] bytes, int position, Text item) {
+  public static int setItem(byte[] bytes, int position, Text item) {
     int length = item.getLength();
     bytes[position] = (byte) Math.min(length, LONG_LENGTH_MARK);
     if (length >= LONG_LENGTH_MARK) {

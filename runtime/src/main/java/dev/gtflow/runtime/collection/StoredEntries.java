@@ -1,0 +1,25 @@
+package dev.gtflow.runtime.collection;
+
+import dev.gtflow.api.codec.Text;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The entries that runs hold for one collection. Reads may block. */
+public interface StoredEntries {
+  /** Receives the changes of one collection: its range deletions, and then its entries in order. */
+  interface Writer {
+    /** Deletes the stored entries of the positions from {@code first} to {@code last}. */
+    void deleteRange(long first, long last);
+
+    /** Sets an entry, or deletes it if {@code value} is null. */
+    void writeEntry(Text subkey, @Nullable Text value);
+  }
+
+  @Nullable Text findValue(Text subkey);
+
+  /**
+   * Passes the entries from {@code fromSubkey} through {@code lastPosition} in order to {@code
+   * visitor}, until that returns false. The texts are valid only during the visit.
+   */
+  void scanEntries(Text fromSubkey, long lastPosition, BiPredicate<Text, Text> visitor);
+}
