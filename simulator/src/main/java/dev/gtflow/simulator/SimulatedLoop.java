@@ -4,6 +4,7 @@ import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,10 @@ final class SimulatedLoop implements EventLoop {
   private boolean isRunningAction;
   private boolean isClosed;
   private long busyUntilNanos;
+  private boolean mayBlock;
+
+  /** The running or blocked action, if that may block. */
+  private @Nullable Coroutine coroutine;
 
   SimulatedLoop(Simulator simulator, SimulatedProcess process) {
     this.simulator = simulator;
@@ -88,6 +93,28 @@ final class SimulatedLoop implements EventLoop {
   }
 
   @Override
+  public void permitBlocking() {
+    mayBlock = true;
+  }
+
+  @Override
+  public void awaitCompletion(CompletableFuture<?> future) {
+    if (future.isDone() || !process.isAlive()) {
+      return;
+    }
+    Coroutine blocked = coroutine;
+    if (blocked == null || !isRunningAction) {
+      throw new AssertionError("awaitCompletion was called outside an action that may block");
+    }
+    CompletableFuture<Void> wakeUp = new CompletableFuture<>();
+    future.whenComplete((result, failure) -> wakeUp.complete(null));
+    wakeUp.thenRun(
+        () -> simulator.schedule(random.nextLong(MAX_WAKE_UP_NANOS), () -> resume(blocked)));
+    process.completeAtExit(wakeUp);
+    blocked.suspend();
+  }
+
+  @Override
   public void close() {
     isClosed = true;
   }
@@ -125,8 +152,34 @@ final class SimulatedLoop implements EventLoop {
       return;
     }
     isRunningAction = true;
-    process.runAction(actions.remove());
+    Runnable action = actions.remove();
+    if (mayBlock) {
+      coroutine = new Coroutine(simulator);
+      leaveAction(coroutine.start(() -> process.runAction(action)));
+    } else {
+      process.runAction(action);
+      leaveAction(/* hasEnded= */ true);
+    }
+  }
+
+  private void resume(Coroutine blocked) {
+    if (process.isAlive() && process.isPaused()) {
+      CompletableFuture<Void> wakeUp = new CompletableFuture<>();
+      wakeUp.thenRun(() -> simulator.schedule(0, () -> resume(blocked)));
+      process.runOnResume(() -> wakeUp.complete(null));
+      process.completeAtExit(wakeUp);
+    } else {
+      isRunningAction = true;
+      leaveAction(blocked.resume());
+    }
+  }
+
+  private void leaveAction(boolean hasEnded) {
     isRunningAction = false;
+    if (!hasEnded) {
+      return;
+    }
+    coroutine = null;
     busyUntilNanos = simulator.nowNanos();
     isAwake = !actions.isEmpty();
     if (isAwake) {

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ public final class SimulatedProcess implements Environment {
   private final SimulatedLoop mainLoop;
   private final SimulatedEndpoint endpoint;
   private final List<Runnable> resumeActions = new ArrayList<>();
+  private final List<CompletableFuture<Void>> wakeUps = new ArrayList<>();
   private final Set<SimulatedLoop> openLoops = new LinkedHashSet<>();
   private Consumer<Throwable> haltHandler = this::failTest;
   private MemoryBudget memoryBudget = new MemoryBudget(768 << 20);
@@ -155,6 +157,7 @@ public final class SimulatedProcess implements Environment {
     if (isAlive) {
       isAlive = false;
       endpoint.close(true);
+      wakeBlockedActions();
     }
   }
 
@@ -165,6 +168,7 @@ public final class SimulatedProcess implements Environment {
     isAlive = false;
     endpoint.close(false);
     disk.dropUnsyncedWrites();
+    wakeBlockedActions();
   }
 
   /** Acts as SIGSTOP: timers and inbound frames wait. */
@@ -200,6 +204,16 @@ public final class SimulatedProcess implements Environment {
 
   void runOnResume(Runnable action) {
     resumeActions.add(action);
+  }
+
+  /** A blocked action holds a thread, which must end with the process. */
+  void completeAtExit(CompletableFuture<Void> wakeUp) {
+    wakeUps.removeIf(CompletableFuture::isDone);
+    wakeUps.add(wakeUp);
+  }
+
+  private void wakeBlockedActions() {
+    wakeUps.forEach(wakeUp -> wakeUp.complete(null));
   }
 
   boolean isRunningAction() {

@@ -1,5 +1,6 @@
 package dev.gtflow.protocol.env;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
@@ -26,6 +27,20 @@ public interface EventLoop extends Executor {
    * one comparison; call it for each message or batch, not for each record.
    */
   void checkCurrentThread();
+
+  /**
+   * Allows the actions that start from now on to call {@link #awaitCompletion}. A simulation runs
+   * those on another thread, which is slow.
+   */
+  default void permitBlocking() {}
+
+  /**
+   * Blocks the running action, and so this loop, until another loop completes {@code future}. It
+   * ignores interrupts and the future's failure. In a killed simulated process it returns earlier.
+   */
+  default void awaitCompletion(CompletableFuture<?> future) {
+    future.handle((result, failure) -> true).join();
+  }
 
   /** Runs the actions already submitted, drops timers and ignores later submissions. */
   void close();

@@ -21,6 +21,9 @@ public final class TaskLoop implements EventLoop {
   private List<Runnable> outbox = new ArrayList<>();
   private volatile boolean isClosed;
 
+  /** Ends the present or latest {@link #awaitCompletion}. */
+  private volatile CompletableFuture<Void> wakeUp = CompletableFuture.completedFuture(null);
+
   TaskLoop(EventLoop loop, EventLoop mainLoop, Runnable afterEachAction) {
     this.loop = loop;
     this.mainLoop = mainLoop;
@@ -43,13 +46,37 @@ public final class TaskLoop implements EventLoop {
   }
 
   @Override
+  public void permitBlocking() {
+    loop.permitBlocking();
+  }
+
+  /** Throws a {@link TaskStoppedError} if the task is stopped first. */
+  @Override
+  public void awaitCompletion(CompletableFuture<?> future) {
+    if (future.isDone()) {
+      return;
+    }
+    flushOutbox();
+    CompletableFuture<Void> ended = new CompletableFuture<>();
+    wakeUp = ended;
+    future.whenComplete((result, failure) -> ended.complete(null));
+    if (!isClosed) {
+      loop.awaitCompletion(ended);
+    }
+    if (!future.isDone()) {
+      isClosed = true;
+      throw new TaskStoppedError();
+    }
+  }
+
+  @Override
   public void checkCurrentThread() {
     loop.checkCurrentThread();
   }
 
   @Override
   public void close() {
-    isClosed = true;
+    markClosed();
     loop.close();
   }
 
@@ -57,7 +84,7 @@ public final class TaskLoop implements EventLoop {
    * Drops the waiting actions and ends the loop with {@code lastAction}. Any thread may call it.
    */
   CompletableFuture<Void> closeAfter(Runnable lastAction) {
-    isClosed = true;
+    markClosed();
     CompletableFuture<Void> closed = new CompletableFuture<>();
     loop.execute(
         () -> {
@@ -107,13 +134,23 @@ public final class TaskLoop implements EventLoop {
 
   private void runAction(Runnable action) {
     HeapReserve.awaitRecovery(this::isClosed);
-    if (!isClosed) {
+    if (isClosed) {
+      return;
+    }
+    try {
       action.run();
       // Acknowledgments and released output must not wait for the user code that runs next.
       flushOutbox();
       afterEachAction.run();
       flushOutbox();
+    } catch (TaskStoppedError e) {
+      // Only the action that releases the task's memory will still run.
     }
+  }
+
+  private void markClosed() {
+    isClosed = true;
+    wakeUp.complete(null);
   }
 
   private void flushOutbox() {
