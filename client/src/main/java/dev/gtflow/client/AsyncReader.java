@@ -27,7 +27,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +87,7 @@ public final class AsyncReader {
   private final Map<TaskId, Long> firstStoredOffsets = new HashMap<>();
 
   private JobEndpoints.@Nullable Endpoint sink;
-  private PartitionSelection selection;
+  private PartitionSelection selection = PartitionSelection.ALL;
   private ReaderOptions options;
   private ReadHistory history;
   private CompletableFuture<?> cursorLookup = CompletableFuture.completedFuture(null);
@@ -120,9 +122,7 @@ public final class AsyncReader {
     this.options = options;
     history = new ReadHistory(options.cursor());
     options.cursor().ifPresent(cursor -> offsets.putAll(cursor.offsets()));
-    selection =
-        new PartitionSelection(
-            options.partitions(), options.cursor().map(Cursor::startGroupId).orElse(0));
+
     loop = connection.getLoop();
     routes = connection.watchRoutes(jobName);
     subscription = routes.addListener(this::followRoutes);
@@ -174,6 +174,10 @@ public final class AsyncReader {
             .withLegacyEndOffset(history.findLegacyEndOffset(partition.task)));
   }
 
+  boolean hasFailed() {
+    return failure != null;
+  }
+
   /** Returns whether a reader that does not follow has returned its last batch. */
   public boolean isAtEnd() {
     return sink != null && generationIndex == sink.generations().size();
@@ -205,7 +209,9 @@ public final class AsyncReader {
             sinkName,
             positions,
             historyIds,
-            selection.startGroupId());
+            selection.startGroupId(),
+            selection.rangeGroupId(),
+            selection.firstGroupId());
     return sink == null ? options.cursor().orElse(current) : current;
   }
 
@@ -263,10 +269,8 @@ public final class AsyncReader {
               cursor -> cursor.checkSink(routes.getClusterId(), routes.getJobId(), sinkName));
       if (!current.equals(sink)) {
         history.checkPartitions(current);
-        if (offsets.isEmpty() && !options.partitions().isEmpty()) {
-          selection =
-              new PartitionSelection(
-                  options.partitions(), PartitionSelection.findStartGroupId(current));
+        if (sink == null) {
+          selection = PartitionSelection.create(options.partitions(), options.cursor(), current);
         }
         selection.checkNumbers(current);
         // End offsets that were confirmed before a repartitioning are not final.
@@ -316,10 +320,14 @@ public final class AsyncReader {
   private void startGeneration() {
     cancelFetches();
     if (!isAtEnd()) {
-      routes.listTasks(getGeneration().groupId()).stream()
-          .filter(task -> selection.containsTask(requireNonNull(sink), task))
-          .forEach(task -> unfinishedPartitions.add(new Partition(task)));
-      // A follower waits for a repartitioning that brings its numbers back.
+      try {
+        List<TaskId> tasks = listSelectedTasks(getGeneration().groupId());
+        selection.checkRanges(routes, requireNonNull(sink), tasks);
+        tasks.forEach(task -> unfinishedPartitions.add(new Partition(task)));
+      } catch (RequestException e) {
+        stop(e);
+        return;
+      }
       if (unfinishedPartitions.isEmpty() && !isFollowingGeneration()) {
         generationIndex++;
         startGeneration();
@@ -327,6 +335,10 @@ public final class AsyncReader {
       }
       unfinishedPartitions.forEach(this::fetchRecords);
     }
+  }
+
+  private List<TaskId> listSelectedTasks(int groupId) {
+    return selection.listTasks(routes, requireNonNull(sink), groupId);
   }
 
   private JobEndpoints.Generation getGeneration() {
@@ -357,7 +369,12 @@ public final class AsyncReader {
     List<TaskId> tasks =
         listUnstartedSuccessors(partition).stream()
             .filter(task -> !firstStoredOffsets.containsKey(task))
-            .filter(task -> selection.containsTask(requireNonNull(sink), task))
+            .collect(Collectors.groupingBy(TaskId::groupId, TreeMap::new, Collectors.toSet()))
+            .entrySet()
+            .stream()
+            .flatMap(
+                group ->
+                    listSelectedTasks(group.getKey()).stream().filter(group.getValue()::contains))
             .toList();
     if (tasks.isEmpty()) {
       return false;

@@ -25,6 +25,9 @@ import java.util.TreeMap;
  *     partition without one is not checked against a restore of older disks.
  * @param startGroupId the generation that was current when a reader of some partitions began, if
  *     the sink had lost partitions by then; otherwise 0. See {@link ReaderOptions#withPartitions}.
+ * @param rangeGroupId the generation whose hash ranges the numbers of such a reader denote, or
+ *     {@link #NO_GROUP} for the last one in {@code offsets}
+ * @param firstGroupId earlier generations are not read, since other readers have finished them
  */
 public record Cursor(
     long clusterId,
@@ -32,11 +35,18 @@ public record Cursor(
     String sinkName,
     Map<TaskId, Long> offsets,
     Map<TaskId, Integer> historyIds,
-    @Since(FormatLevel.V3) int startGroupId) {
+    @Since(FormatLevel.V3) int startGroupId,
+    @Since(FormatLevel.V4) int rangeGroupId,
+    @Since(FormatLevel.V4) int firstGroupId) {
+  public static final int NO_GROUP = -1;
+
   private static final int FORMAT_VERSION = 3;
 
   /** Written only for a cursor that needs it, since earlier releases cannot read it. */
   private static final int START_GROUP_FORMAT_VERSION = 4;
+
+  /** Written only for a reader of some partitions. */
+  private static final int RANGE_FORMAT_VERSION = 5;
 
   private static final long UNKNOWN_CLUSTER_ID = 0;
 
@@ -47,6 +57,8 @@ public record Cursor(
   private record Version3(long clusterId, long jobId, String sinkName, List<Position> positions) {}
 
   private record Version4(Version3 positions, int startGroupId) {}
+
+  private record Version5(Version4 cursor, int rangeGroupId, int firstGroupId) {}
 
   private record Position(TaskId task, long offset, Optional<Integer> historyId) {}
 
@@ -62,6 +74,16 @@ public record Cursor(
       Map<TaskId, Long> offsets,
       Map<TaskId, Integer> historyIds) {
     this(clusterId, jobId, sinkName, offsets, historyIds, 0);
+  }
+
+  public Cursor(
+      long clusterId,
+      long jobId,
+      String sinkName,
+      Map<TaskId, Long> offsets,
+      Map<TaskId, Integer> historyIds,
+      int startGroupId) {
+    this(clusterId, jobId, sinkName, offsets, historyIds, startGroupId, NO_GROUP, 0);
   }
 
   /** Creates a cursor that any history of the sink accepts. */
@@ -87,7 +109,9 @@ public record Cursor(
             FORMAT_VERSION,
             Cursor::decodeVersion3,
             START_GROUP_FORMAT_VERSION,
-            Cursor::decodeVersion4));
+            Cursor::decodeVersion4,
+            RANGE_FORMAT_VERSION,
+            Cursor::decodeVersion5));
   }
 
   /** Returns URL-safe text. */
@@ -97,6 +121,12 @@ public record Cursor(
         (task, offset) ->
             positions.add(new Position(task, offset, Optional.ofNullable(historyIds.get(task)))));
     Version3 content = new Version3(clusterId, jobId, sinkName, positions);
+    if (rangeGroupId != NO_GROUP) {
+      return TokenText.encode(
+          Version5.class,
+          RANGE_FORMAT_VERSION,
+          new Version5(new Version4(content, startGroupId), rangeGroupId, firstGroupId));
+    }
     return startGroupId == 0
         ? TokenText.encode(Version3.class, FORMAT_VERSION, content)
         : TokenText.encode(
@@ -143,6 +173,24 @@ public record Cursor(
   private static Cursor decodeVersion4(Bytes content) {
     Version4 cursor = WireFormat.of(Version4.class).decode(content);
     return createCursor(cursor.positions(), cursor.startGroupId());
+  }
+
+  private static Cursor decodeVersion5(Bytes content) {
+    Version5 stored = WireFormat.of(Version5.class).decode(content);
+    return createCursor(stored.cursor().positions(), stored.cursor().startGroupId())
+        .withRanges(stored.rangeGroupId(), stored.firstGroupId());
+  }
+
+  Cursor withRanges(int newRangeGroupId, int newFirstGroupId) {
+    return new Cursor(
+        clusterId,
+        jobId,
+        sinkName,
+        offsets,
+        historyIds,
+        startGroupId,
+        newRangeGroupId,
+        newFirstGroupId);
   }
 
   private static Cursor createCursor(Version3 cursor, int startGroupId) {

@@ -1,5 +1,6 @@
 package dev.gtflow.client;
 
+import dev.gtflow.protocol.read.ReadRequest;
 import java.util.Optional;
 import java.util.Set;
 
@@ -22,9 +23,10 @@ public record ReaderOptions(boolean isFollowing, Optional<Cursor> cursor, Set<In
   }
 
   /**
-   * Selects partitions by number. A reader that starts without a cursor also gets its share of the
-   * partitions that were removed before then. One with a cursor keeps its numbers, also if a later
-   * repartitioning removes them.
+   * Selects partitions by their numbers when the reader first starts. It then follows their keys
+   * through repartitionings, also after a restart with its cursor and the same numbers. It fails
+   * with {@link ReadRequest#PARTITIONS_CHANGED} at a partition that has other keys too. It also
+   * gets its share of the partitions that were removed before it first started.
    */
   public ReaderOptions withPartitions(Set<Integer> selected) {
     return new ReaderOptions(isFollowing, cursor, Set.copyOf(selected));

@@ -75,7 +75,8 @@ final class RestoredCursors {
         .entrySet()
         .removeIf(
             entry -> entry.getKey().groupId() >= origin.nextGroupId() && entry.getValue() <= 0);
-    if (offsets.keySet().stream().anyMatch(task -> task.groupId() >= origin.nextGroupId())) {
+    if (cursor.rangeGroupId() >= origin.nextGroupId()
+        || offsets.keySet().stream().anyMatch(task -> task.groupId() >= origin.nextGroupId())) {
       return CompletableFuture.failedFuture(createPastCutError(routes, cursor, origin));
     }
     return TaskCall.startAll(
@@ -97,7 +98,9 @@ final class RestoredCursors {
                     cursor.sinkName(),
                     offsets,
                     historyIds,
-                    cursor.startGroupId());
+                    cursor.startGroupId(),
+                    cursor.rangeGroupId(),
+                    cursor.firstGroupId());
               }
               RequestException failure = RequestException.from(cause);
               throw failure.getCode().equals(ReadRequest.INVALID_CURSOR)

@@ -98,6 +98,10 @@ public final class SinkReader implements AutoCloseable {
       }
       transferredBatches.add(batch.get());
       byteCount += batch.get().records().length();
+      if (reader.hasFailed()) {
+        // The caller gets these batches first, and the failure with its next poll.
+        break;
+      }
     }
     isAtEnd = reader.isAtEnd();
   }

@@ -9,6 +9,8 @@ import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.client.SinkReader;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.read.ReadRequest;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
@@ -83,7 +85,7 @@ public final class ReadCommand implements Callable<Integer> {
       names = "--partitions",
       split = ",",
       paramLabel = "N",
-      description = "Read only these partitions.")
+      description = "Read only the keys of these partitions, also after a repartitioning.")
   private Set<Integer> partitions = new TreeSet<>();
 
   private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
@@ -184,9 +186,18 @@ public final class ReadCommand implements Callable<Integer> {
     Cursor deliveredCursor = null;
     do {
       Optional<SinkBatch> batch = reader.poll(POLL_TIMEOUT);
-      while (batch.isPresent()) {
-        batch.get().writeJsonLines(chunk);
-        batch = chunk.size() < MAX_CHUNK_BYTES ? reader.poll(Duration.ZERO) : Optional.empty();
+      try {
+        while (batch.isPresent()) {
+          batch.get().writeJsonLines(chunk);
+          batch = chunk.size() < MAX_CHUNK_BYTES ? reader.poll(Duration.ZERO) : Optional.empty();
+        }
+      } catch (RequestException e) {
+        // This error states that all earlier records were read, and a restart would meet it again.
+        if (e.getCode().equals(ReadRequest.PARTITIONS_CHANGED)) {
+          output.writeLines(chunk.toByteArray(), reader.getCursor());
+          output.finishOutput();
+        }
+        throw e;
       }
       Cursor cursor = reader.getCursor();
       if (!cursor.equals(deliveredCursor)) {

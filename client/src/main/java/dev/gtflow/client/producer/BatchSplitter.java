@@ -1,5 +1,6 @@
 package dev.gtflow.client.producer;
 
+import dev.gtflow.protocol.range.RangeLookup;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.Arrays;
 
@@ -24,22 +25,24 @@ public final class BatchSplitter {
   }
 
   private final BatchBuilder[] builders;
+  private final RangeLookup ranges;
   private final BatchConsumer consumer;
 
-  public BatchSplitter(int partitionCount, BatchConsumer consumer) {
+  public BatchSplitter(RangeLookup ranges, BatchConsumer consumer) {
+    this.ranges = ranges;
     this.consumer = consumer;
-    builders = new BatchBuilder[partitionCount];
+    builders = new BatchBuilder[ranges.getRangeCount()];
     Arrays.setAll(builders, partition -> new BatchBuilder());
   }
 
   public void splitRecords(RecordBuffer records) {
     int recordCount = records.getRecordCount();
     for (int index = 0; index < recordCount; index++) {
-      builders[records.selectPartition(index, builders.length)].remainingBytes +=
+      builders[records.selectPartition(index, ranges)].remainingBytes +=
           records.getEnd(index) - records.getStart(index);
     }
     for (int index = 0; index < recordCount; index++) {
-      int partition = records.selectPartition(index, builders.length);
+      int partition = records.selectPartition(index, ranges);
       BatchBuilder builder = builders[partition];
       int start = records.getStart(index);
       int length = records.getEnd(index) - start;

@@ -138,7 +138,7 @@ final class ProducerSequence {
         StreamPosition start = acknowledgedPositions.getOrDefault(task, StreamPosition.START);
         streams.add(new PartitionStream(session, task, start, requireNonNull(states.get(task))));
       }
-      generations.add(new StreamGroup(streams));
+      generations.add(new StreamGroup(streams, session.routes.getRangeMap(generation.groupId())));
     }
     // A cluster that was restored from older disks may lack a whole generation.
     acknowledgedPositions.forEach(

@@ -1,10 +1,10 @@
 package dev.gtflow.client.producer;
 
-import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.format.LineEncoder;
 import dev.gtflow.api.internal.graph.KeyExtractor;
 import dev.gtflow.api.internal.graph.SourceKeyRule;
+import dev.gtflow.protocol.range.RangeLookup;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
 import java.util.Arrays;
@@ -68,8 +68,8 @@ public final class RecordBuffer {
     return new Bytes(array, 0, byteCount);
   }
 
-  public int selectPartition(int index, int partitionCount) {
-    return Partitioner.selectPartition(routingHashes[index], partitionCount);
+  public int selectPartition(int index, RangeLookup ranges) {
+    return ranges.selectPartition(routingHashes[index]);
   }
 
   public void clear() {

@@ -1,19 +1,22 @@
 package dev.gtflow.client.producer;
 
-import dev.gtflow.api.codec.Partitioner;
+import dev.gtflow.protocol.range.RangeLookup;
+import dev.gtflow.protocol.range.RangeMap;
 import java.util.List;
 
 /** A producer's streams to the partitions of one generation of a source. */
 final class StreamGroup {
   private final List<PartitionStream> streams;
   private final BatchSplitter splitter;
+  private final RangeLookup ranges;
   private long overlapCount;
 
-  StreamGroup(List<PartitionStream> streams) {
+  StreamGroup(List<PartitionStream> streams, RangeMap rangeMap) {
+    ranges = new RangeLookup(rangeMap);
     this.streams = streams;
     splitter =
         new BatchSplitter(
-            streams.size(),
+            ranges,
             (partition, records, recordCount) ->
                 streams.get(partition).appendBatch(records, recordCount));
     recountOverlap();
@@ -33,7 +36,7 @@ final class StreamGroup {
   }
 
   int selectPartition(int routingHash) {
-    return Partitioner.selectPartition(routingHash, streams.size());
+    return ranges.selectPartition(routingHash);
   }
 
   /** Consumes the records that this generation already stores, and returns the others. */

@@ -13,6 +13,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.route.JobRoutes;
 import dev.gtflow.protocol.route.RouteRequest;
@@ -75,6 +76,7 @@ public final class RouteWatcher {
   private RouteVersion version = RouteVersion.NONE;
   private Map<TaskId, JobRoutes.Owner> owners = Map.of();
   private Map<Integer, Integer> taskCounts = Map.of();
+  private Map<Integer, RangeMap> rangeMaps = Map.of();
   private @Nullable ProxySelector proxySelector;
   private @Nullable JobEndpoints endpoints;
   private @Nullable RequestException failure;
@@ -204,6 +206,11 @@ public final class RouteWatcher {
   /** Returns the tasks of a group, by partition. */
   public List<TaskId> listTasks(int groupId) {
     return owners.keySet().stream().filter(task -> task.groupId() == groupId).sorted().toList();
+  }
+
+  /** Returns the hash ranges of one generation of a source or sink. */
+  public RangeMap getRangeMap(int groupId) {
+    return requireNonNull(rangeMaps.get(groupId), "the routes have no range map of this groupId");
   }
 
   public int countTasks(int groupId) {
@@ -483,6 +490,7 @@ public final class RouteWatcher {
     }
     version = routes.version();
     owners = routes.owners();
+    rangeMaps = routes.rangeMaps();
     taskCounts =
         owners.keySet().stream()
             .collect(Collectors.toMap(TaskId::groupId, task -> 1, Integer::sum));

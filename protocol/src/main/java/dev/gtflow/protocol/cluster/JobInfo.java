@@ -1,5 +1,6 @@
 package dev.gtflow.protocol.cluster;
 
+import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +17,14 @@ public record JobInfo(
   /** Returns every task of every group. */
   public List<TaskId> listTasks() {
     return groups.stream().flatMap(group -> group.listTasks(id).stream()).toList();
+  }
+
+  public RangeMap getRangeMap(int groupId) {
+    return groups.stream()
+        .filter(group -> group.id() == groupId)
+        .findAny()
+        .orElseThrow(() -> new IllegalArgumentException("job " + id + " has no group " + groupId))
+        .getRangeMap();
   }
 
   /** Adds the epochs of all tasks. */

@@ -1,5 +1,6 @@
 package dev.gtflow.protocol.cluster;
 
+import dev.gtflow.protocol.range.RangeMap;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -20,5 +21,10 @@ public record TaskGroup(int id, Kind kind, int partitionCount) {
     return IntStream.range(0, partitionCount)
         .mapToObj(partition -> new TaskId(jobId, id, partition))
         .toList();
+  }
+
+  /** Returns the tasks' hash ranges. They are equal, since no command splits or merges one yet. */
+  public RangeMap getRangeMap() {
+    return RangeMap.createEqual(partitionCount);
   }
 }

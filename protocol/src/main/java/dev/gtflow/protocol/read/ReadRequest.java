@@ -41,6 +41,9 @@ public record ReadRequest(
   /** Error code: the records at the cursor were deleted. */
   public static final String CURSOR_TRIMMED = "cursor_trimmed";
 
+  /** Error code: a later partition has keys of a reader's selected partitions, and of others. */
+  public static final String PARTITIONS_CHANGED = "partitions_changed";
+
   /**
    * The records from the requested offset, and the partition's committed end.
    *

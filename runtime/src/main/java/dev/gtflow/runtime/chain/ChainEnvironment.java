@@ -1,8 +1,10 @@
 package dev.gtflow.runtime.chain;
 
+import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.protocol.env.ClusterClock;
+import dev.gtflow.protocol.range.RangeMap;
 
 /** What an operator chain needs from the task or the test that runs it. */
 public interface ChainEnvironment {
@@ -22,6 +24,11 @@ public interface ChainEnvironment {
   long requestIdleLimitMillis(long timeoutMillis);
 
   MetricCounter getCounter(String stageName, String counterName);
+
+  /** Returns the hash ranges of the tasks of {@code chain}. */
+  default RangeMap getRangeMap(ChainPlan chain) {
+    return RangeMap.createEqual(chain.partitionCount());
+  }
 
   /** Identifies the deploy or upgrade that supplied the chain's code and parameters. */
   default long getDeploymentId() {

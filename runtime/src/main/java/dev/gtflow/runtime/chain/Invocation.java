@@ -8,6 +8,7 @@ import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.codec.Utf8;
 import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.runtime.state.KeyedStore;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +21,7 @@ final class Invocation {
   private static final int STEPS_PER_YIELD = 256;
 
   final KeyedStore store;
+  final HashRange hashRange;
   final KeySampler keySampler = new KeySampler();
   final KeySamples keySamples;
 
@@ -46,7 +48,7 @@ final class Invocation {
   boolean hasExposedClock;
 
   private final int partition;
-  private final int partitionCount;
+
   private final Encoder keyEncoder = new Encoder();
   private final List<BufferedEmitter> bufferedInputs = new ArrayList<>();
   private @Nullable StageFailure failure;
@@ -57,10 +59,10 @@ final class Invocation {
 
   private boolean isInputRegrouped;
 
-  Invocation(KeyedStore store, int partition, int partitionCount) {
+  Invocation(KeyedStore store, int partition, HashRange hashRange) {
     this.store = store;
     this.partition = partition;
-    this.partitionCount = partitionCount;
+    this.hashRange = hashRange;
     keySamples = new KeySamples(store);
     store.setStringKeySource(this::findStringKey);
   }
@@ -208,10 +210,10 @@ final class Invocation {
           "key %s is not valid UTF-8, so readers could not tell it from similar keys; convert the input to UTF-8"
               .formatted(Encodings.formatBytes(encodedKey.toByteArray())));
     }
-    int keyPartition =
-        Partitioner.computePartition(
-            encodedKey.getArray(), encodedKey.getOffset(), encodedKey.getLength(), partitionCount);
-    if (keyPartition != partition) {
+    int routingHash =
+        Partitioner.computeRoutingHash(
+            encodedKey.getArray(), encodedKey.getOffset(), encodedKey.getLength());
+    if (!hashRange.containsHash(routingHash)) {
       throw createForeignKeyException(key, partition);
     }
   }

@@ -12,6 +12,7 @@ import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.api.internal.plan.OrderOrigins;
 import dev.gtflow.api.internal.plan.StageCode;
+import dev.gtflow.protocol.range.RangeLookup;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -27,6 +28,8 @@ final class KeyRouter implements ToIntFunction<Object> {
   private final Codec<Object> keyCodec;
   private final Function<Object, Object> keySelector;
   private final int receiverCount;
+  private final RangeLookup receivers;
+  private final RangeLookup origins;
   private final int senderPartition;
   private final Invocation invocation;
   private final Encoder keyEncoder = new Encoder();
@@ -47,6 +50,7 @@ final class KeyRouter implements ToIntFunction<Object> {
   KeyRouter(
       ExecutionPlan plan,
       LoadedJob job,
+      ChainEnvironment environment,
       ChannelPlan outbound,
       int senderPartition,
       IntSupplier originGetter,
@@ -59,8 +63,10 @@ final class KeyRouter implements ToIntFunction<Object> {
     StageCode code = job.getCode(receiver.name());
     keyCodec = Objects.requireNonNull(code.keyCodec());
     keySelector = code.keySelectors().get(channel.inputIndex());
-    receiverCount = plan.getChainOf(receiver.name()).partitionCount();
+    receivers = new RangeLookup(environment.getRangeMap(plan.getChainOf(receiver.name())));
+    receiverCount = receivers.getRangeCount();
     Stage origin = plan.graph().listOrderPath(channel).get(0);
+    origins = new RangeLookup(environment.getRangeMap(plan.getChainOf(origin.name())));
     originCount =
         OrderOrigins.isCheckedBySender(plan, channel)
             ? OrderOrigins.countOrigins(plan, channel)
@@ -86,7 +92,7 @@ final class KeyRouter implements ToIntFunction<Object> {
     } catch (Exception e) {
       return routeInvalidRecord(record, e, senderPartition % receiverCount, true);
     }
-    int partition = Partitioner.selectPartition(hash, receiverCount);
+    int partition = receivers.selectPartition(hash);
     if (originCount == 0 || hasValidOrigin(record, hash) || invocation.isKeyObsolete()) {
       return partition;
     }
@@ -116,7 +122,7 @@ final class KeyRouter implements ToIntFunction<Object> {
 
   private int computeOrigin(Object record, int hash) {
     if (!hasOtherOriginForm) {
-      return Partitioner.selectPartition(hash, originCount);
+      return origins.selectPartition(hash);
     }
     Codec<Object> bareCodec = Codecs.normalize(keyCodec);
     keyEncoder.reset();
@@ -125,8 +131,8 @@ final class KeyRouter implements ToIntFunction<Object> {
     } else {
       bareCodec.writeRecord(keyEncoder, keySelector.apply(record));
     }
-    return Partitioner.computePartition(
-        keyEncoder.getArray(), 0, keyEncoder.getLength(), originCount);
+    return origins.selectPartition(
+        Partitioner.computeRoutingHash(keyEncoder.getArray(), 0, keyEncoder.getLength()));
   }
 
   /** A custom text codec may write a length, which a key that is a field of a line never has. */

@@ -21,6 +21,7 @@ import dev.gtflow.api.internal.plan.OrderOrigins;
 import dev.gtflow.api.internal.plan.Routing;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.protocol.admin.EventTimeProgress;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.runtime.chain.EventTimeEntry.Kind;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.SharedColumn;
@@ -89,6 +90,7 @@ final class MarkTracker {
   private final ExecutionPlan plan;
   private final ChainPlan chain;
   private final int partition;
+  private final HashRange hashRange;
   private final long deploymentId;
   private final LoadedJob job;
   private final KeyedStore store;
@@ -116,6 +118,7 @@ final class MarkTracker {
       ExecutionPlan plan,
       ChainPlan chain,
       int partition,
+      HashRange hashRange,
       long deploymentId,
       LoadedJob job,
       KeyedStore store,
@@ -124,6 +127,7 @@ final class MarkTracker {
     this.plan = plan;
     this.chain = chain;
     this.partition = partition;
+    this.hashRange = hashRange;
     this.deploymentId = deploymentId;
     this.job = job;
     this.store = store;
@@ -327,8 +331,7 @@ final class MarkTracker {
         }
         for (String producer : operator.getProducers()) {
           byte[] key = requireNonNull(job.getCode(vertex.stage.name()).keyCodec()).encode(producer);
-          if (Partitioner.computePartition(key, 0, key.length, chain.partitionCount())
-              == partition) {
+          if (hashRange.containsHash(Partitioner.computeRoutingHash(key, 0, key.length))) {
             store.selectKey(key, 0, key.length);
             vertex.runner.runCallback(operator::loadProducer);
           }

@@ -101,7 +101,8 @@ public final class OperatorChain {
     this.job = job;
     this.environment = environment;
     chain = plan.findChain(groupId).orElseThrow();
-    invocation = new Invocation(store, partition, chain.partitionCount());
+    invocation =
+        new Invocation(store, partition, environment.getRangeMap(chain).getRange(partition));
     leakDetector = new LeakDetector(environment::nowNanos);
     // Downstream first, because an operator receives its emitters when it is created.
     for (int index = chain.stages().size() - 1; index >= 0; index--) {
@@ -115,6 +116,7 @@ public final class OperatorChain {
                 plan,
                 chain,
                 partition,
+                invocation.hashRange,
                 environment.getDeploymentId(),
                 job,
                 store,
@@ -556,7 +558,8 @@ public final class OperatorChain {
     int receiverCount = plan.findChain(outbound.toGroupId()).orElseThrow().partitionCount();
     return switch (outbound.routing()) {
       case HASH ->
-          new KeyRouter(plan, job, outbound, partition, createOriginGetter(channel), invocation);
+          new KeyRouter(
+              plan, job, environment, outbound, partition, createOriginGetter(channel), invocation);
       case FORWARD -> record -> partition % receiverCount;
       case ANY, BROADCAST -> record -> ChainOutput.ANY_PARTITION;
     };

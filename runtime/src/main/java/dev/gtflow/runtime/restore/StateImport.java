@@ -1,6 +1,5 @@
 package dev.gtflow.runtime.restore;
 
-import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.internal.evolution.MigrationRules;
 import dev.gtflow.api.internal.graph.Channel;
 import dev.gtflow.api.internal.graph.JobGraph;
@@ -15,6 +14,8 @@ import dev.gtflow.api.internal.plan.Routing;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.range.HashRange;
+import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.chain.MarkCodec;
 import dev.gtflow.runtime.chain.OperatorChain;
@@ -41,7 +42,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
 
 /**
  * Replays, on a new task's loop, the keyed state and the backlog of the old partitions whose hash
@@ -56,6 +56,8 @@ public final class StateImport {
   private final StateMemory memory;
   private final Function<TaskId, RestoreSource> checkpointsByTask;
   private final ChainPlan newChain;
+  private final RangeMap newRanges;
+  private final HashRange ownRange;
   private final Supplier<KeyedStore> storeFactory;
   private final JobDefinition definition;
 
@@ -81,6 +83,8 @@ public final class StateImport {
     this.memory = memory;
     this.checkpointsByTask = checkpointsByTask;
     newChain = spec.plan().getChain(spec.id().groupId());
+    newRanges = spec.group().getRangeMap();
+    ownRange = spec.getHashRange();
     definition = JobDefinitions.decodeDefinition(spec.job());
     hasNewCode = definition.reconfiguration().orElseThrow().upgrade().isPresent();
   }
@@ -94,23 +98,21 @@ public final class StateImport {
         rules.isPresent()
             ? StateMigration.listSources(definition.plan(), newChain, rules.get())
             : listStateSources(definition.plan())) {
-      int oldCount = oldChain.partitionCount();
+      RangeMap oldRanges = spec.job().getRangeMap(oldChain.groupId());
       boolean isRerouted =
           hasNewCode
               && rules.isEmpty()
               && oldChain.inboundChannels().stream()
                   .anyMatch(channel -> channel.routing() == Routing.HASH);
-      for (int partition :
-          isRerouted
-              ? listOverlaps(0, 1, oldCount)
-              : listOverlaps(spec.id().partition(), newChain.partitionCount(), oldCount)) {
+      for (int partition : oldRanges.listOverlaps(isRerouted ? HashRange.FULL : ownRange)) {
+        HashRange oldRange = oldRanges.getRange(partition);
         TaskId source = new TaskId(spec.id().jobId(), oldChain.groupId(), partition);
         imported =
             imported.thenCompose(
                 previous ->
                     rules.isPresent()
-                        ? migratePartition(source, oldChain, rules.get())
-                        : importPartition(source, oldCount));
+                        ? migratePartition(source, oldRange, oldChain, rules.get())
+                        : importPartition(source, oldRange));
       }
     }
     return imported
@@ -134,27 +136,14 @@ public final class StateImport {
         .toList();
   }
 
-  /**
-   * Returns the partitions of {@code otherCount} whose hash ranges overlap that of {@code
-   * partition}.
-   */
-  private static List<Integer> listOverlaps(int partition, int count, int otherCount) {
-    return IntStream.rangeClosed(
-            partition * otherCount / count, ((partition + 1) * otherCount - 1) / count)
-        .boxed()
-        .toList();
-  }
-
-  private CompletableFuture<Void> importPartition(TaskId source, int oldCount) {
-    BacklogImport backlog = new BacklogImport(name -> findRecordFilter(name, source, oldCount));
+  private CompletableFuture<Void> importPartition(TaskId source, HashRange oldRange) {
+    BacklogImport backlog = new BacklogImport(name -> findRecordFilter(name, oldRange));
     // Any other partition has none of this task's keys, and its final times do not apply to them.
-    boolean isPredecessor =
-        listOverlaps(spec.id().partition(), newChain.partitionCount(), oldCount)
-            .contains(source.partition());
+    boolean isPredecessor = oldRange.overlaps(ownRange);
     SectionConsumer keyedState =
         section -> {
           if (isPredecessor) {
-            store.importSection(section, routingHash -> isOwnKey(routingHash, source, oldCount));
+            store.importSection(section, routingHash -> isOwnKey(routingHash, source, oldRange));
             checkMemory();
           }
         };
@@ -191,13 +180,12 @@ public final class StateImport {
 
   /** The channels and the backlog have drained, so only keyed state is left. */
   private CompletableFuture<Void> migratePartition(
-      TaskId source, ChainPlan oldChain, MigrationRules rules) {
+      TaskId source, HashRange oldRange, ChainPlan oldChain, MigrationRules rules) {
     KeyedStore oldStore = storeFactory.get();
     StateMigration migration = new StateMigration(oldChain, oldStore, newChain, store, rules);
     SectionConsumer keyedState =
         section -> {
-          oldStore.importSection(
-              section, routingHash -> isOwnKey(routingHash, source, oldChain.partitionCount()));
+          oldStore.importSection(section, routingHash -> isOwnKey(routingHash, source, oldRange));
           checkMemory();
         };
     InputBacklog oldBacklog = new InputBacklog();
@@ -232,13 +220,12 @@ public final class StateImport {
   }
 
   private Optional<BacklogImport.RecordFilter> findRecordFilter(
-      String channelName, TaskId source, int oldCount) {
+      String channelName, HashRange oldRange) {
     JobGraph graph = spec.plan().graph();
     return graph
         .findChannelId(channelName)
         .filter(id -> newChain.getStageNames().contains(graph.channels().get(id).toStage()))
-        .map(
-            id -> excludeMarks(graph.channels().get(id), createRecordFilter(id, source, oldCount)));
+        .map(id -> excludeMarks(graph.channels().get(id), createRecordFilter(id, oldRange)));
   }
 
   /** A mark does not hold for rerouted events. The new senders state theirs after the backlog. */
@@ -253,16 +240,15 @@ public final class StateImport {
             && filter.isOwnRecord(sequence, record);
   }
 
-  private BacklogImport.RecordFilter createRecordFilter(
-      int channelId, TaskId source, int oldCount) {
+  private BacklogImport.RecordFilter createRecordFilter(int channelId, HashRange oldRange) {
     JobGraph graph = spec.plan().graph();
-    List<Integer> importers = listOverlaps(source.partition(), oldCount, newChain.partitionCount());
+    List<Integer> importers = newRanges.listOverlaps(oldRange);
     if (Routing.of(graph, graph.channels().get(channelId)) == Routing.HASH) {
       ToIntFunction<Bytes> hasher = operators.createRoutingHasher(channelId);
       return (sequence, record) -> {
         int hash = hasher.applyAsInt(record);
-        return (hasNewCode || Partitioner.selectPartition(hash, oldCount) == source.partition())
-            ? isOwnHash(hash)
+        return (hasNewCode || oldRange.containsHash(hash))
+            ? ownRange.containsHash(hash)
             : selectRejectingPartition(hash, importers) == spec.id().partition();
       };
     }
@@ -276,23 +262,20 @@ public final class StateImport {
    * Only {@code importers} read it, and the key's owner would accept it.
    */
   private int selectRejectingPartition(int routingHash, List<Integer> importers) {
-    int owner = Partitioner.selectPartition(routingHash, newChain.partitionCount());
-    return importers.stream().filter(partition -> partition != owner).findFirst().orElse(owner);
+    return importers.stream()
+        .filter(partition -> !newRanges.getRange(partition).containsHash(routingHash))
+        .findFirst()
+        .orElse(importers.get(0));
   }
 
-  private boolean isOwnKey(int routingHash, TaskId source, int oldCount) {
+  private boolean isOwnKey(int routingHash, TaskId source, HashRange oldRange) {
     // Otherwise the key's new owner might not read this partition, and its state would be lost.
-    if (Partitioner.selectPartition(routingHash, oldCount) != source.partition()) {
+    if (!oldRange.containsHash(routingHash)) {
       throw new IllegalStateException(
           "task "
               + source
               + " has state for a key of another partition; a stage's key must encode to the same bytes as its source's key");
     }
-    return isOwnHash(routingHash);
-  }
-
-  private boolean isOwnHash(int routingHash) {
-    return Partitioner.selectPartition(routingHash, newChain.partitionCount())
-        == spec.id().partition();
+    return ownRange.containsHash(routingHash);
   }
 }

@@ -14,11 +14,11 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.protocol.route.JobRoutes;
 import dev.gtflow.protocol.route.RouteRequest;
 import dev.gtflow.protocol.route.RouteVersion;
 import dev.gtflow.protocol.rpc.Messenger;
-import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import java.util.HashMap;
@@ -28,9 +28,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * Tells clients where a job's tasks run. Clients keep a request waiting here, so they learn of a
@@ -231,9 +233,14 @@ public final class RouteService {
       Peer address = cluster.findOwnerAddress(task).orElseGet(messenger::getLocalPeer);
       owners.put(task, new JobRoutes.Owner(address, epoch));
     }
-    Bytes endpoints = WireFormat.of(JobEndpoints.class).encode(describeEndpoints(job));
+    JobEndpoints endpoints = describeEndpoints(job);
+    Map<Integer, RangeMap> rangeMaps = new TreeMap<>();
+    Stream.concat(endpoints.sources().stream(), endpoints.sinks().stream())
+        .flatMap(endpoint -> endpoint.generations().stream())
+        .forEach(generation -> rangeMaps.computeIfAbsent(generation.groupId(), job::getRangeMap));
     RouteVersion version =
         new RouteVersion(cluster.getClusterId(), job.id(), job.version(), epochSum);
-    return new JobRoutes(version, endpoints, owners);
+    return new JobRoutes(
+        version, WireFormat.of(JobEndpoints.class).encode(endpoints), owners, rangeMaps);
   }
 }

@@ -8,6 +8,7 @@ import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.wire.FormatLevel;
 import java.util.List;
 import java.util.Optional;
@@ -75,6 +76,10 @@ public record TaskSpec(
     return id.equals(previous.id)
         && epoch == previous.epoch + 1
         && job.version() == previous.job.version();
+  }
+
+  public HashRange getHashRange() {
+    return group.getRangeMap().getRange(id.partition());
   }
 
   public String getLoopName() {

@@ -1,10 +1,12 @@
 package dev.gtflow.runtime.task;
 
+import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.protocol.env.ClusterClock;
 import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.runtime.chain.ChainEnvironment;
 import dev.gtflow.runtime.chain.ChainOutput;
 import dev.gtflow.runtime.channel.ChannelContext;
@@ -99,6 +101,11 @@ final class ChainPorts implements ChainEnvironment {
   @Override
   public long getCurrentTimeMillis() {
     return services.clock().getTimeMillis();
+  }
+
+  @Override
+  public RangeMap getRangeMap(ChainPlan chain) {
+    return spec.job().getRangeMap(chain.groupId());
   }
 
   @Override

@@ -2,12 +2,12 @@ package dev.gtflow.runtime.task;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.internal.plan.Routing;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
 import dev.gtflow.protocol.wire.WireReader;
@@ -46,6 +46,7 @@ final class InputSelector {
 
   private final Map<Integer, KeySenders> keySendersByChannelId = new HashMap<>();
   private final List<Input> openInputs = new ArrayList<>();
+  private final HashRange hashRange;
   private TaskPhase phase;
   private boolean isSelectionCurrent;
   private long backlogBytes;
@@ -57,6 +58,7 @@ final class InputSelector {
     this.chain = chain;
     this.ports = ports;
     this.memory = memory;
+    hashRange = spec.getHashRange();
     graph = spec.plan().graph();
     plan = spec.plan().getChain(spec.group().id());
     for (ChannelPlan channel : plan.inboundChannels()) {
@@ -218,10 +220,7 @@ final class InputSelector {
     int byteCount = 0;
     while (reader.hasRemaining()) {
       Bytes record = reader.readBytes();
-      boolean isForeign =
-          hasher != null
-              && Partitioner.selectPartition(hasher.applyAsInt(record), plan.partitionCount())
-                  != spec.id().partition();
+      boolean isForeign = hasher != null && !hashRange.containsHash(hasher.applyAsInt(record));
       if (isForeign || (senders != null && !senders.tryAcceptRecord(record))) {
         break;
       }

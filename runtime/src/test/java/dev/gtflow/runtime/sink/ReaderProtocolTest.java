@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -341,31 +342,77 @@ class ReaderProtocolTest {
   }
 
   @Test
-  void readersOfSinglePartitionsGetEachRecordOnceAcrossRepartitionings() {
+  void readersOfSinglePartitionsFollowTheirKeysIntoSmallerPartitions() {
+    sendToNewGeneration(3, 0);
+    Map<Integer, Cursor> cursors = new HashMap<>();
+    List<String> lines = readEachPartition(3, cursors);
+    List<AsyncReader> followers =
+        IntStream.range(0, 3)
+            .mapToObj(
+                number ->
+                    client.createReader(SINK, ReaderOptions.FOLLOW.withPartitions(Set.of(number))))
+            .toList();
+    followers.forEach(follower -> cluster.await(follower.whenOpen()));
+
+    sendToNewGeneration(6, 100);
+    lines.addAll(readEachPartition(3, cursors));
+    sendToNewGeneration(3, 200);
+    lines.addAll(readEachPartition(3, cursors));
+    List<String> followedLines = new ArrayList<>();
+    for (AsyncReader follower : followers) {
+      for (int round = 0; round < 20; round++) {
+        cluster.simulator.runFor(Duration.ofMillis(100));
+        follower.pollBatch().ifPresent(batch -> followedLines.addAll(batch.decode(Codecs.STRING)));
+      }
+    }
+
+    assertThat(lines).containsExactlyInAnyOrderElementsOf(createLines(0, 300));
+    // One reader after another keeps a key's order only if the key never changes its reader.
+    assertThat(CopyJobCluster.groupByKey(followedLines))
+        .isEqualTo(CopyJobCluster.groupByKey(createLines(0, 300)));
+  }
+
+  @Test
+  void readersOfMergedPartitionsStopWithACursorFromWhichNewReadersContinue() {
     sendToNewGeneration(4, 0);
-    Map<Integer, Cursor> earlyCursors = new HashMap<>();
-    List<String> earlyLines = readEachPartition(4, earlyCursors);
+    Map<Integer, Cursor> cursors = new HashMap<>();
+    List<String> lines = readEachPartition(4, cursors);
     cluster.sendLines(producer, createLines(100, 200));
     sendToNewGeneration(2, 200);
-    earlyLines.addAll(readEachPartition(4, earlyCursors));
-    Map<Integer, Cursor> lateCursors = new HashMap<>();
-    List<String> lateLines = readEachPartition(2, lateCursors);
-    assertThat(lateLines).containsExactlyInAnyOrderElementsOf(createLines(0, 300));
-    CompletableFuture<Optional<SinkBatch>> followed =
-        client
-            .createReader(
-                SINK,
-                ReaderOptions.FOLLOW.withPartitions(Set.of(3)).withCursor(earlyCursors.get(3)))
-            .readNext();
-    cluster.simulator.runFor(Duration.ofSeconds(1));
 
-    sendToNewGeneration(5, 300);
-    earlyLines.addAll(readEachPartition(5, earlyCursors));
-    lateLines.addAll(readEachPartition(5, lateCursors));
+    Map<Integer, Cursor> newCursors = new HashMap<>();
+    cursors.forEach(
+        (number, cursor) -> {
+          AsyncReader reader =
+              client.createReader(
+                  SINK, ReaderOptions.FOLLOW.withPartitions(Set.of(number)).withCursor(cursor));
+          assertThatThrownBy(
+                  () -> {
+                    while (true) {
+                      lines.addAll(
+                          cluster.await(reader.readNext()).orElseThrow().decode(Codecs.STRING));
+                    }
+                  })
+              .hasMessageContaining("continue in partitions [" + number / 2 + "]")
+              .satisfies(
+                  error ->
+                      newCursors.put(
+                          number / 2, Cursor.decode(error.getMessage().replaceAll(".* ", ""))));
+        });
+    assertThat(lines).containsExactlyInAnyOrderElementsOf(createLines(0, 200));
+    sendToNewGeneration(4, 300);
+    lines.addAll(readEachPartition(2, newCursors));
 
-    assertThat(cluster.await(followed)).isPresent();
-    assertThat(earlyLines).containsExactlyInAnyOrderElementsOf(createLines(0, 400));
-    assertThat(lateLines).containsExactlyInAnyOrderElementsOf(createLines(0, 400));
+    assertThat(lines).containsExactlyInAnyOrderElementsOf(createLines(0, 400));
+  }
+
+  @Test
+  void newReadersOfSinglePartitionsShareThoseThatWereRemoved() {
+    sendToNewGeneration(4, 0);
+    sendToNewGeneration(2, 100);
+
+    assertThat(readEachPartition(2, new HashMap<>()))
+        .containsExactlyInAnyOrderElementsOf(createLines(0, 200));
   }
 
   @Test

@@ -29,6 +29,7 @@ import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.range.RangeLookup;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.runtime.chain.KeyImage;
@@ -172,8 +173,9 @@ public final class StateService {
           new TaskId(
               job.id(),
               chain.groupId(),
-              Partitioner.computePartition(
-                  key.array(), key.offset(), key.length(), chain.partitionCount()));
+              new RangeLookup(job.getRangeMap(chain.groupId()))
+                  .selectPartition(
+                      Partitioner.computeRoutingHash(key.array(), key.offset(), key.length())));
       Schema schema = KeyImage.createSchema(stage);
       if (request.replacementJson().isEmpty()) {
         return new KeyImage.Request(

@@ -15,6 +15,7 @@ import dev.gtflow.protocol.ingest.StreamBatch;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.range.RangeLookup;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
@@ -46,6 +47,7 @@ final class RelayOutbox implements CheckpointParticipant {
   private final LegacyRelayState legacyState;
   private final MemoryBudget memory;
   private final TransferTable transfers;
+  private final RangeLookup ranges;
 
   /** By partition; null until it is claimed. */
   private final @Nullable PartitionQueue[] queues;
@@ -77,6 +79,7 @@ final class RelayOutbox implements CheckpointParticipant {
     this.legacyState = legacyState;
     this.memory = memory;
     this.transfers = transfers;
+    ranges = new RangeLookup(context.getJob().getRangeMap(source.getCurrentGeneration().groupId()));
     queues = new PartitionQueue[source.getCurrentGeneration().partitionCount()];
   }
 
@@ -129,7 +132,7 @@ final class RelayOutbox implements CheckpointParticipant {
     int partitionCount = source.getCurrentGeneration().partitionCount();
     BitSet partitions = new BitSet(partitionCount);
     for (int index = 0; index < records.getRecordCount(); index++) {
-      partitions.set(records.selectPartition(index, partitionCount));
+      partitions.set(records.selectPartition(index, ranges));
     }
     return partitions;
   }
@@ -181,7 +184,7 @@ final class RelayOutbox implements CheckpointParticipant {
         targets.writeVarInt(0);
         continue;
       }
-      int partition = records.selectPartition(index, queues.length);
+      int partition = records.selectPartition(index, ranges);
       Bytes record = records.getRecord(index);
       getQueue(partition).addRecord(record);
       byteCount += record.length();
