@@ -14,7 +14,9 @@ import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Provides a cluster and a deployed job to a {@link Benchmark}. */
 @Command(
@@ -23,6 +25,17 @@ import picocli.CommandLine.Option;
     subcommands = RecordCommand.class)
 final class BenchCommand implements Callable<Integer> {
   private static final int MAX_DEFAULT_MACHINE_COUNT = 9;
+
+  /** The share of a machine's memory that {@code gtflow node} gives to the heap. */
+  private static final int HEAP_PERCENT = 60;
+
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--preset", description = "A large-state case: ${COMPLETION-CANDIDATES}.")
+  private @Nullable Preset preset;
+
+  @Option(names = "--param", paramLabel = "KEY=VALUE", description = "A further job parameter.")
+  private Map<String, String> additionalParameters = new TreeMap<>();
 
   @Option(names = "--nodes", description = "Node processes of the temporary cluster.")
   private int nodeCount = 3;
@@ -70,9 +83,15 @@ final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
+    applyPreset();
     benchmark.checkOptions(clientConfigFile == null);
     if (clientConfigFile != null) {
       return runBenchmark(clientConfigFile, null) ? 0 : 1;
+    }
+    if (benchmark.getMemoryLimitMib() > 0) {
+      String heap =
+          "-Xms192m -Xmn128m -Xmx" + benchmark.getMemoryLimitMib() * HEAP_PERCENT / 100 + "m";
+      nodeProperties.merge(LocalCluster.JVM_OPTIONS, heap, (given, unused) -> heap + " " + given);
     }
     try (TemporaryCluster temporary =
         new TemporaryCluster(workDirectory, createLayout(), nodeProperties)) {
@@ -86,6 +105,19 @@ final class BenchCommand implements Callable<Integer> {
       }
       temporary.markSucceeded();
       return 0;
+    }
+  }
+
+  private void applyPreset() {
+    if (preset != null) {
+      preset
+          .getOptionValues()
+          .forEach(
+              (name, value) -> {
+                if (!spec.commandLine().getParseResult().hasMatchedOption(name)) {
+                  spec.findOption(name).setValue(value);
+                }
+              });
     }
   }
 
@@ -106,6 +138,7 @@ final class BenchCommand implements Callable<Integer> {
         if (isShuffled) {
           parameters.put("shuffle", "true");
         }
+        parameters.putAll(additionalParameters);
         job.deployJar(
             jar,
             new DeployOptions(
@@ -113,7 +146,7 @@ final class BenchCommand implements Callable<Integer> {
                 Optional.ofNullable(partitionCount),
                 stagePartitionCounts,
                 !isFusionDisabled,
-                Map.of()));
+                benchmark.getRetentionMillis()));
         printElapsedTime("Deployed " + jobName, startNanos);
       }
       return benchmark.runLoad(job, cluster);

@@ -1,13 +1,16 @@
 package dev.gtflow.bench;
 
+import dev.gtflow.bench.check.OutputRecord;
 import dev.gtflow.bench.fault.FaultInjector;
 import dev.gtflow.bench.fault.FaultSchedule;
 import dev.gtflow.bench.load.JobHandle;
 import dev.gtflow.bench.load.LoadOptions;
 import dev.gtflow.bench.load.LoadRun;
 import dev.gtflow.bench.measure.LatencyRecorder;
+import dev.gtflow.bench.measure.MemoryMeter;
 import dev.gtflow.bench.measure.ResourceMeter;
 import dev.gtflow.bench.measure.ThreadTimes;
+import dev.gtflow.bench.workload.Outage;
 import dev.gtflow.cli.local.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,7 +18,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -28,7 +33,9 @@ final class Benchmark {
   /** The load continues after the measurement, so that its final burst of output is not timed. */
   private static final Duration COOL_DOWN = Duration.ofSeconds(1);
 
-  @Option(names = "--warmup", description = "Seconds of load before the measurement.")
+  @Option(
+      names = "--warmup",
+      description = "Seconds of load before the measurement, after any fill.")
   private int warmupSeconds = 90;
 
   @Option(names = "--duration", description = "Seconds of measurement.")
@@ -43,11 +50,24 @@ final class Benchmark {
   @Option(names = "--idle-duration", description = "Seconds of CPU measurement after the load.")
   private int idleSeconds;
 
+  @Option(
+      names = "--memory-limit",
+      description = "MiB of each local node, with its files' page cache; also sizes the heap.")
+  private int memoryLimitMib;
+
   @Mixin private LoadOptions load;
   @Mixin private FaultSchedule faults;
 
   Map<String, String> getJobParameters() {
     return load.getJobParameters();
+  }
+
+  Map<String, Long> getRetentionMillis() {
+    return load.getRetentionMillis();
+  }
+
+  int getMemoryLimitMib() {
+    return memoryLimitMib;
   }
 
   void checkOptions(boolean hasLocalCluster) throws IOException {
@@ -57,6 +77,13 @@ final class Benchmark {
       throw new IllegalArgumentException(
           "--duration and --progress-interval must be positive, and --warmup must not be negative");
     }
+    if (isRereadRequested && load.retentionSeconds > 0) {
+      throw new IllegalArgumentException("--reread cannot be combined with --retention");
+    }
+    if (findLongOutage().filter(outage -> outage.endNanos() >= computeEndNanos()).isPresent()) {
+      throw new IllegalArgumentException(
+          "--outage-start plus --outage-duration must be below --warmup plus --duration");
+    }
     if (hasFaults() && !hasLocalCluster) {
       throw new IllegalArgumentException("--fault cannot be combined with --config");
     }
@@ -65,16 +92,21 @@ final class Benchmark {
   /** Returns whether the output was exact. Resource figures need a local {@code cluster}. */
   boolean runLoad(JobHandle job, @Nullable LocalCluster cluster)
       throws IOException, InterruptedException, ExecutionException {
-    long startNanos = TimeUnit.SECONDS.toNanos(warmupSeconds);
-    long endNanos = startNanos + TimeUnit.SECONDS.toNanos(durationSeconds);
+    long endNanos = computeEndNanos();
+    long startNanos = endNanos - TimeUnit.SECONDS.toNanos(durationSeconds);
     ResourceMeter meter = cluster == null ? null : new ResourceMeter(cluster);
     // Network bytes include the warm-up, because a scrape makes the nodes recompile hot code.
     long networkBytes = -fetchNetworkBytes(job, meter);
     LatencyRecorder latencies = new LatencyRecorder(startNanos, endNanos);
-    try (LoadRun run = new LoadRun(job, load, COOL_DOWN.plusNanos(endNanos), latencies)) {
+    try (LoadRun run = new LoadRun(job, load, COOL_DOWN.plusNanos(endNanos), latencies);
+        MemoryMeter memory = startMemoryMeter(cluster, run)) {
       System.err.println(
           "The load starts at Unix time " + run.getClock().originUnixMillis() + " ms");
+      findLongOutage().ifPresent(outage -> watchReconnection(run, outage));
       Sample first = watchLoad(run, meter, startNanos);
+      if (memory != null) {
+        memory.resetPeaks();
+      }
       Random random = new Random(load.workload.seed);
       FaultInjector injector =
           cluster == null ? null : new FaultInjector(cluster, job, run, random);
@@ -87,6 +119,9 @@ final class Benchmark {
       Sample last = watchLoad(run, meter, endNanos);
       networkBytes += fetchNetworkBytes(job, meter);
       List<String> additionalLines = new ArrayList<>();
+      if (memory != null) {
+        additionalLines.add(memory.describePeaks(last.rememberedCount()));
+      }
       if (listViolations(run).isEmpty()) {
         additionalLines.addAll(faultTask.get());
       }
@@ -96,7 +131,9 @@ final class Benchmark {
       }
       faultThread.interrupt();
       faultThread.join();
-      if (listViolations(run).isEmpty() && (isRereadRequested || hasFaults())) {
+      if (listViolations(run).isEmpty()
+          && load.retentionSeconds == 0
+          && (isRereadRequested || hasFaults())) {
         run.verifyHistory();
       }
       List<String> violations = listViolations(run);
@@ -110,6 +147,38 @@ final class Benchmark {
       }
       return violations.isEmpty();
     }
+  }
+
+  private long computeEndNanos() {
+    return load.workload.computeFillNanos()
+        + TimeUnit.SECONDS.toNanos((long) warmupSeconds + durationSeconds);
+  }
+
+  private Optional<Outage> findLongOutage() {
+    return load.workload.outages.findLongOutage(load.workload.computeFillNanos());
+  }
+
+  private @Nullable MemoryMeter startMemoryMeter(@Nullable LocalCluster cluster, LoadRun run) {
+    return cluster == null || memoryLimitMib == 0
+        ? null
+        : new MemoryMeter(
+            cluster, (long) memoryLimitMib << 20, run.getChecker().getViolations()::add);
+  }
+
+  /** Measures the end of the long outage like a fault, whose affected keys have the backlog. */
+  private void watchReconnection(LoadRun run, Outage outage) {
+    long delayNanos = outage.endNanos() - run.getClock().getElapsedNanos();
+    CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS)
+        .execute(
+            () ->
+                run.getLatencies()
+                    .openWindow(
+                        "reconnection",
+                        "of gateways",
+                        outage.endNanos(),
+                        record ->
+                            record instanceof OutputRecord.Reject
+                                || load.workload.hasLongOutage(record.truckId())));
   }
 
   /** A fault that cannot be completed is a violation, so that the load ends early. */

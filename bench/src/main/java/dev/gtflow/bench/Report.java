@@ -6,7 +6,6 @@ import dev.gtflow.bench.measure.LatencyRecorder;
 import dev.gtflow.bench.measure.ResourceMeter.Usage;
 import dev.gtflow.bench.measure.StallWindow.Stall;
 import java.io.PrintStream;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToLongFunction;
@@ -37,6 +36,9 @@ record Report(PrintStream output, LoadRun run, Sample first, Sample last) {
           usage.openFileCount(),
           last.computeStealCores(first));
     }
+    if (last.rememberedCount() > 0) {
+      output.printf("; %,d remembered events", last.rememberedCount());
+    }
     output.println();
   }
 
@@ -46,12 +48,15 @@ record Report(PrintStream output, LoadRun run, Sample first, Sample last) {
         "exact: %d events acknowledged, %d records read, %d of them matched one by one%n",
         run.getAcknowledgedEventCount(),
         run.getReadRecordCount(),
-        Arrays.stream(Sink.values()).mapToLong(run.getChecker()::getMatchedCount).sum());
+        run.getChecker().listSinks().stream().mapToLong(run.getChecker()::getMatchedCount).sum());
     printLatency("acknowledgment", run.getLatencies().copyAcknowledgmentLatencies());
-    for (Sink sink : Sink.values()) {
+    for (Sink sink : run.getChecker().listSinks()) {
       printLatency(sink.getName(), run.getLatencies().copyOutputLatencies(sink));
     }
     printStalls(run.getLatencies().listStalls());
+    if (last.rememberedCount() > 0) {
+      printState();
+    }
     additionalLines.forEach(output::println);
     output.printf("throughput: %.0f events/s%n", computeEventRate());
     double generatorWaitPercent = last.computeRate(first, Sample::generatorWaitNanos) / 1e7;
@@ -72,12 +77,13 @@ record Report(PrintStream output, LoadRun run, Sample first, Sample last) {
       return;
     }
     output.printf(
-        "latency of %-15s p50 %5d ms, p99 %5d ms, max %5d ms (%d samples)%n",
+        "latency of %-15s p50 %5d ms, p99 %5d ms, max %5d ms (%d samples; p99.9 %d ms)%n",
         name + ":",
         millis.getValueAtPercentile(50),
         millis.getValueAtPercentile(99),
         millis.getMaxValue(),
-        millis.getTotalCount());
+        millis.getTotalCount(),
+        millis.getValueAtPercentile(99.9));
   }
 
   private void printStalls(List<Stall> stalls) {
@@ -104,6 +110,21 @@ record Report(PrintStream output, LoadRun run, Sample first, Sample last) {
         selectRank(trials, rank, Stall::othersP99Millis),
         selectRank(trials, rank, Stall::catchUpMillis),
         selectRank(trials, rank, Stall::normalMillis));
+  }
+
+  private void printState() {
+    output.printf(
+        "remembered events: %d at the start, %d at the end%n",
+        first.rememberedCount(), last.rememberedCount());
+    if (hasClusterUsage()) {
+      output.printf(
+          Locale.ROOT,
+          "disk of all nodes: %d MiB at the start, %d MiB at the end; %d MiB read from the device, %.1f bytes per event%n",
+          first.cluster().storedBytes() >> 20,
+          last.cluster().storedBytes() >> 20,
+          (last.cluster().readBytes() - first.cluster().readBytes()) >> 20,
+          last.computeRate(first, sample -> sample.cluster().readBytes()) / computeEventRate());
+    }
   }
 
   private void printFootprint(long networkBytes) {

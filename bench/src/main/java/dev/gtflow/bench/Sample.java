@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 record Sample(
     long elapsedNanos,
     long eventCount,
+    long rememberedCount,
     long generatorCpuNanos,
     long generatorWaitNanos,
     long clientCpuNanos,
@@ -24,6 +25,7 @@ record Sample(
     return new Sample(
         run.getClock().getElapsedNanos(),
         run.getAcknowledgedEventCount(),
+        run.getChecker().countRememberedEvents(),
         generatorCpuNanos,
         run.getGeneratorWaitNanos(),
         ResourceMeter.readCpuNanos(ProcessHandle.current()) - generatorCpuNanos,

@@ -60,6 +60,29 @@ class BenchCommandTest {
         .isZero();
   }
 
+  @SlowTest
+  @ParameterizedTest
+  @ValueSource(strings = {"--fault=kill", "--no-fusion", "--format=json", "--outage-gateways=0.5"})
+  void deduplicatesAndRetiresExactly(String option) {
+    assertThat(
+            BenchMain.runCommand(
+                "bench",
+                "--jar=" + Scenario.FLEET_JAR,
+                "--work-dir=" + directory,
+                "--trucks=2000",
+                "--rate=40000",
+                "--dedup-ms=100000",
+                "--retire-ms=5000",
+                "--retirements=200",
+                "--reconnect-interval=4",
+                "--outage-start=4",
+                "--outage-duration=8",
+                "--warmup=2",
+                "--duration=25",
+                option))
+        .isZero();
+  }
+
   private int replayShare(int processIndex) {
     return BenchMain.runCommand(
         "bench",

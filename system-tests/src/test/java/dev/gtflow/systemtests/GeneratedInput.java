@@ -48,7 +48,7 @@ final class GeneratedInput {
 
   void assertExactOutput(SinkContent content) throws Exception {
     reference.flush();
-    for (Sink sink : Sink.values()) {
+    for (Sink sink : checker.listSinks()) {
       List<String> records = content.readJsonRecords(sink.getName());
       assertThat(records).as(sink.getName()).isNotEmpty();
       records.forEach(json -> checker.checkRecord(sink, json));

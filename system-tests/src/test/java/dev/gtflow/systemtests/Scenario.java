@@ -178,7 +178,7 @@ final class Scenario implements AfterEachCallback {
     assertNoViolation();
     run.verifyHistory();
     assertNoViolation();
-    for (Sink sink : Sink.values()) {
+    for (Sink sink : run.getChecker().listSinks()) {
       assertThat(run.getChecker().getMatchedCount(sink)).as(sink.getName()).isPositive();
     }
   }

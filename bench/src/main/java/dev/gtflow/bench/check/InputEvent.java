@@ -1,5 +1,6 @@
 package dev.gtflow.bench.check;
 
+import dev.gtflow.bench.workload.Telemetry;
 import org.jspecify.annotations.Nullable;
 
 /** A valid telemetry line. Coordinates are in microdegrees. */
@@ -28,9 +29,22 @@ record InputEvent(
             fields.readInteger(12),
             fields.readTenths(),
             fields.readFlag(),
-            fields.readOptionalTenths(Long.MIN_VALUE),
+            fields.readOptionalTenths(Telemetry.NO_TEMPERATURE),
             fields.readInteger(18));
     return fields.isValidLine() ? event : null;
+  }
+
+  boolean hasValues(Telemetry values) {
+    return seq == values.seq()
+        && timeMs == values.timeMs()
+        && latitude == values.latitude()
+        && longitude == values.longitude()
+        && odometerM == values.odometerM()
+        && fuelMl == values.fuelMl()
+        && speedTenths == values.speedTenths()
+        && isIgnitionOn == (values.ignition() == 1)
+        && temperatureTenths == values.temperatureTenths()
+        && planId == values.planId();
   }
 
   long computeJurisdiction() {

@@ -3,7 +3,6 @@ package dev.gtflow.bench.check;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.gtflow.bench.check.OutputRecord.BillingLine;
 import dev.gtflow.bench.workload.LineConsumer;
-import dev.gtflow.bench.workload.LineSyntax;
 import dev.gtflow.bench.workload.Source;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -13,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
 
 /**
  * Compares every record of the fleet job's sinks with a reference computed from the input lines.
@@ -21,40 +21,44 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * run's length.
  */
 public final class OutputChecker {
-  private final long windowMillis;
+  private final JobSettings settings;
+  private final LongSupplier clock;
   private final boolean hasArchive;
   private final boolean hasAllInput;
   private final Violations violations = new Violations();
   private final Map<Sink, SinkChecker> sinks = new EnumMap<>(Sink.class);
   private final LedgerChecker ledger = new LedgerChecker(violations);
+  private final RetirementChecker retirements = new RetirementChecker(violations);
   private final Set<String> ownTruckIds = ConcurrentHashMap.newKeySet();
   private final List<Input> inputs = new CopyOnWriteArrayList<>();
   private final ArchiveDigest archiveDigest;
-  private final LineSyntax syntax;
+
+  /** Creates a checker for a job that has only a window, and reads comma-separated lines. */
+  public OutputChecker(long windowMillis, boolean hasArchive, boolean hasAllInput) {
+    this(JobSettings.ofWindow(windowMillis), hasArchive, hasAllInput, () -> 0);
+  }
 
   /**
    * Creates a checker.
    *
    * @param hasAllInput false if other processes send and check other trucks, whose records are then
    *     checked here only for the consistency of the ledgers
+   * @param clock returns the time on the scale of the lines' scheduled times
    */
-  public OutputChecker(long windowMillis, boolean hasArchive, boolean hasAllInput) {
-    this(windowMillis, hasArchive, hasAllInput, LineSyntax.CSV);
-  }
-
-  /** Creates a checker for a job that gets the input lines converted to {@code syntax}. */
   public OutputChecker(
-      long windowMillis, boolean hasArchive, boolean hasAllInput, LineSyntax syntax) {
+      JobSettings settings, boolean hasArchive, boolean hasAllInput, LongSupplier clock) {
     if (hasArchive && !hasAllInput) {
       throw new IllegalArgumentException("checking the archive requires all input in one process");
     }
-    this.windowMillis = windowMillis;
-    this.syntax = syntax;
-    archiveDigest = new ArchiveDigest(syntax);
+    this.settings = settings;
+    this.clock = clock;
+    archiveDigest = new ArchiveDigest(settings.syntax());
     this.hasArchive = hasArchive;
     this.hasAllInput = hasAllInput;
     for (Sink sink : Sink.values()) {
-      sinks.put(sink, new SinkChecker(sink, violations));
+      if (sink != Sink.RETIRED) {
+        sinks.put(sink, new SinkChecker(sink, violations));
+      }
     }
   }
 
@@ -99,7 +103,9 @@ public final class OutputChecker {
         ownRecords.add(record instanceof BillingLine line ? line.withoutLedgerFields() : record);
       }
     }
-    return getChecker(sink).matchRecords(ownRecords);
+    return sink == Sink.RETIRED
+        ? retirements.matchRecords(ownRecords, clock.getAsLong())
+        : getChecker(sink).matchRecords(ownRecords);
   }
 
   /** Adds the next record of the {@code archive} sink, which {@link #checkCompleteness} checks. */
@@ -110,6 +116,7 @@ public final class OutputChecker {
   /** Reports what is missing. Call it once, after every sink has been read to its end. */
   public void checkCompleteness() {
     sinks.values().forEach(SinkChecker::reportMissingRecords);
+    retirements.reportMissingRecords();
     long lineCount = inputs.stream().mapToLong(input -> input.digest.getLineCount()).sum();
     long digest = inputs.stream().mapToLong(input -> input.digest.getValue()).sum();
     if (archiveDigest.getLineCount() != lineCount || archiveDigest.getValue() != digest) {
@@ -125,7 +132,30 @@ public final class OutputChecker {
   }
 
   public long getMatchedCount(Sink sink) {
-    return getChecker(sink).getMatchedCount();
+    return sink == Sink.RETIRED
+        ? retirements.getMatchedCount()
+        : getChecker(sink).getMatchedCount();
+  }
+
+  /** Returns the sinks that the job has, except {@code archive}. */
+  public List<Sink> listSinks() {
+    return settings.listSinks();
+  }
+
+  /** Returns the events that the job must remember once it has processed the flushed lines. */
+  public long countRememberedEvents() {
+    return inputs.stream().mapToLong(input -> input.flushedRememberedCount).sum()
+        - retirements.getDeletedEventCount();
+  }
+
+  /** Returns whether a truck's retirement has been read, and it has had no line since. */
+  public boolean isRetired(String truckId) {
+    return retirements.isRetired(truckId);
+  }
+
+  /** Returns whether a record of {@code retired} is outstanding. */
+  public boolean hasParkedTrucks() {
+    return retirements.hasParkedTrucks();
   }
 
   /** Returns whether all records triggered until {@code triggerNanos} have been read. */
@@ -149,15 +179,19 @@ public final class OutputChecker {
   /** One gateway's reference model, and its output since the last flush. */
   private final class Input implements LineConsumer {
     private final ReferenceModel model =
-        new ReferenceModel(windowMillis, syntax, this::bufferRecord);
-    private final ArchiveDigest digest = new ArchiveDigest(syntax);
+        new ReferenceModel(
+            settings, retirements, this::bufferRecord, getChecker(Sink.ALERTS)::permitRepeats);
+    private final ArchiveDigest digest = new ArchiveDigest(settings.syntax());
     private final LineConsumer archive =
-        syntax.convertLines(
-            (source, scheduledNanos, bytes, offset, length) ->
-                digest.addLine(bytes, offset, length));
+        settings
+            .syntax()
+            .convertLines(
+                (source, scheduledNanos, bytes, offset, length) ->
+                    digest.addLine(bytes, offset, length));
     private final Map<Sink, List<ExpectedRecord>> buffers = new EnumMap<>(Sink.class);
     private long bufferedTriggerNanos;
     private volatile long flushedTriggerNanos;
+    private volatile long flushedRememberedCount;
 
     @Override
     public void acceptLine(
@@ -173,6 +207,7 @@ public final class OutputChecker {
       buffers.forEach((sink, records) -> getChecker(sink).expectRecords(records));
       buffers.clear();
       flushedTriggerNanos = bufferedTriggerNanos;
+      flushedRememberedCount = model.getRememberedCount();
     }
 
     private void bufferRecord(Sink sink, ExpectedRecord expected) {

@@ -101,6 +101,22 @@ public sealed interface OutputRecord {
     }
   }
 
+  /** A record of {@code duplicates}. */
+  record Duplicate(String truckId, long seq, long timeMs) implements OutputRecord {
+    @Override
+    public Object computeOrderKey() {
+      return truckId;
+    }
+
+    @Override
+    public long[] listValueFields() {
+      return new long[] {seq, timeMs};
+    }
+  }
+
+  /** A record of {@code retired}. */
+  record RetiredTruck(String truckId, long segmentCount, long lastSeq) implements OutputRecord {}
+
   /** A record of {@code alerts}. */
   record Alert(String truckId, long seq, String kind) implements OutputRecord {}
 

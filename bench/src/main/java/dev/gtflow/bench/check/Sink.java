@@ -12,7 +12,9 @@ public enum Sink {
   FUEL_TAX(OutputRecord.FuelTax.class),
   BILLING(OutputRecord.BillingLine.class),
   ALERTS(OutputRecord.Alert.class),
-  REJECTS(OutputRecord.Reject.class);
+  REJECTS(OutputRecord.Reject.class),
+  DUPLICATES(OutputRecord.Duplicate.class),
+  RETIRED(OutputRecord.RetiredTruck.class);
 
   private static final JsonMapper STRICT_MAPPER =
       JsonMapper.builder()

@@ -114,12 +114,19 @@ final class SinkChecker {
       }
       return;
     }
-    if (sink == Sink.ALERTS
-        && repeatableRecords.add(actual)
-        && repeatableRecords.size() > MAX_REPEATABLE_COUNT) {
-      repeatableRecords.remove(repeatableRecords.iterator().next());
+    if (sink == Sink.ALERTS) {
+      permitRepeats(actual);
     }
     matches.add(match);
+  }
+
+  /** Makes {@code record} the newest of those that may be read any number of times. */
+  synchronized void permitRepeats(OutputRecord record) {
+    repeatableRecords.remove(record);
+    repeatableRecords.add(record);
+    if (repeatableRecords.size() > MAX_REPEATABLE_COUNT) {
+      repeatableRecords.remove(repeatableRecords.iterator().next());
+    }
   }
 
   synchronized long getMatchedCount() {

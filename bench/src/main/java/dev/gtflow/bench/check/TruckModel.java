@@ -2,6 +2,7 @@ package dev.gtflow.bench.check;
 
 import dev.gtflow.bench.check.OutputRecord.BillingLine;
 import dev.gtflow.bench.check.OutputRecord.FuelTax;
+import dev.gtflow.bench.check.OutputRecord.RetiredTruck;
 import dev.gtflow.bench.check.OutputRecord.Segment;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -9,10 +10,11 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The specification's join and window for one truck. */
+/** The specification's deduplication, join and window for one truck. */
 final class TruckModel {
   private final long windowMillis;
   private final BiConsumer<Sink, OutputRecord> output;
+  private final @Nullable RememberedEvents rememberedEvents;
   private final TreeMap<Long, InputPlan> futurePlans = new TreeMap<>();
   private @Nullable Queue<InputEvent> waitingEvents;
   private @Nullable InputPlan highestPlan;
@@ -36,9 +38,23 @@ final class TruckModel {
   private long fuelMl;
   private long orderHash;
 
-  TruckModel(long windowMillis, BiConsumer<Sink, OutputRecord> output) {
-    this.windowMillis = windowMillis;
+  TruckModel(JobSettings settings, String truckId, BiConsumer<Sink, OutputRecord> output) {
     this.output = output;
+    windowMillis = settings.windowMillis();
+    rememberedEvents = settings.dedupMillis() == 0 ? null : new RememberedEvents(settings, truckId);
+  }
+
+  long getRememberedCount() {
+    return rememberedEvents == null ? 0 : rememberedEvents.getEventCount();
+  }
+
+  /** Returns whether the last event had ignition 0, which alone leaves no segment open. */
+  boolean isParked() {
+    return segmentNo > 0 && eventCount == 0 && waitingEvents == null;
+  }
+
+  RetiredTruck createRetiredRecord(String truckId) {
+    return new RetiredTruck(truckId, segmentNo, lastSeq);
   }
 
   void acceptPlan(InputPlan plan) {
@@ -51,13 +67,18 @@ final class TruckModel {
     }
   }
 
-  void acceptEvent(InputEvent event) {
+  /** Returns false if {@code event} is a duplicate. */
+  boolean tryAcceptEvent(InputEvent event) {
+    if (rememberedEvents != null && !rememberedEvents.tryAcceptEvent(event)) {
+      return false;
+    }
     if (waitingEvents == null && !tryJoinEvent(event)) {
       waitingEvents = new ArrayDeque<>();
     }
     if (waitingEvents != null) {
       waitingEvents.add(event);
     }
+    return true;
   }
 
   private boolean tryJoinEvent(InputEvent event) {

@@ -10,6 +10,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /**
  * Sends one stream open-loop: a line that is delayed keeps its scheduled time. Generating and
@@ -23,10 +24,12 @@ final class Gateway {
   private final LineSyntax syntax;
   private final LineConsumer reference;
   private final TrackedProducer plans;
-  private final List<TrackedProducer> telemetry;
+  private final Supplier<List<TrackedProducer>> telemetryOpener;
   private final BlockingQueue<LineBatch> emptyBatches = new ArrayBlockingQueue<>(BATCH_COUNT);
   private final BlockingQueue<LineBatch> filledBatches = new ArrayBlockingQueue<>(BATCH_COUNT);
   private final AtomicLong generatorWaitNanos = new AtomicLong();
+  private List<TrackedProducer> telemetry;
+  private long earlierConnectionsEventCount;
   private long lastClockNanos = Long.MIN_VALUE;
 
   Gateway(
@@ -34,12 +37,13 @@ final class Gateway {
       LineSyntax syntax,
       LineConsumer reference,
       TrackedProducer plans,
-      List<TrackedProducer> telemetry) {
+      Supplier<List<TrackedProducer>> telemetryOpener) {
     this.stream = stream;
     this.syntax = syntax;
     this.reference = reference;
     this.plans = plans;
-    this.telemetry = telemetry;
+    this.telemetryOpener = telemetryOpener;
+    telemetry = telemetryOpener.get();
     for (int index = 0; index < BATCH_COUNT; index++) {
       emptyBatches.add(new LineBatch());
     }
@@ -59,6 +63,9 @@ final class Gateway {
         }
         generated.replayLines(syntax.convertLines(batch));
         generated.replayLines(reference);
+        if (generated.endsConnection()) {
+          batch.endConnection();
+        }
         generated.clear();
         reference.flush();
         isEnd = batch.isEmpty();
@@ -77,6 +84,9 @@ final class Gateway {
         };
     for (LineBatch batch = takeBatch(clock); !batch.isEmpty(); batch = takeBatch(clock)) {
       batch.replayLines(sender);
+      if (batch.endsConnection()) {
+        replaceProducers();
+      }
       batch.clear();
       emptyBatches.add(batch);
     }
@@ -88,13 +98,24 @@ final class Gateway {
     stream.requestEnd();
   }
 
-  long getAcknowledgedEventCount() {
-    return telemetry.stream().mapToLong(TrackedProducer::getAcknowledgedCount).sum();
+  synchronized long getAcknowledgedEventCount() {
+    return earlierConnectionsEventCount
+        + telemetry.stream().mapToLong(TrackedProducer::getAcknowledgedCount).sum();
   }
 
   /** Returns how long the sending thread has waited for the generating thread. */
   long getGeneratorWaitNanos() {
     return generatorWaitNanos.get();
+  }
+
+  /** Two producers' lines have no order, so the earlier ones must be acknowledged first. */
+  private void replaceProducers() {
+    telemetry.forEach(TrackedProducer::finishSending);
+    List<TrackedProducer> producers = telemetryOpener.get();
+    synchronized (this) {
+      earlierConnectionsEventCount = getAcknowledgedEventCount();
+      telemetry = producers;
+    }
   }
 
   private LineBatch takeBatch(LoadClock clock) throws InterruptedException {

@@ -16,6 +16,7 @@ final class LineBatch implements LineConsumer {
   private ByteBuffer buffer = ByteBuffer.allocate(4096);
   private long firstNanos;
   private long lastNanos;
+  private boolean endsConnection;
 
   @Override
   public void acceptLine(Source source, long scheduledNanos, byte[] bytes, int offset, int length) {
@@ -28,12 +29,23 @@ final class LineBatch implements LineConsumer {
     buffer.put(bytes, offset, length);
   }
 
+  @Override
+  public void endConnection() {
+    endsConnection = true;
+  }
+
+  /** Returns whether the producers must be replaced after these lines. */
+  boolean endsConnection() {
+    return endsConnection;
+  }
+
   boolean isEmpty() {
-    return buffer.position() == 0;
+    return buffer.position() == 0 && !endsConnection;
   }
 
   boolean isFull() {
-    return buffer.position() >= TARGET_BYTES
+    return endsConnection
+        || buffer.position() >= TARGET_BYTES
         || (!isEmpty() && lastNanos - firstNanos >= MAX_SPAN_NANOS);
   }
 
@@ -50,5 +62,6 @@ final class LineBatch implements LineConsumer {
 
   void clear() {
     buffer.clear();
+    endsConnection = false;
   }
 }

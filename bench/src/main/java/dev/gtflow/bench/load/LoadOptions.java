@@ -1,11 +1,13 @@
 package dev.gtflow.bench.load;
 
+import dev.gtflow.bench.check.JobSettings;
 import dev.gtflow.bench.workload.LineSyntax;
 import dev.gtflow.bench.workload.WorkloadOptions;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,6 +37,28 @@ public final class LoadOptions {
   @Option(names = "--start-time", description = "Unix time in seconds at which the load starts.")
   public long startUnixSeconds;
 
+  @Option(
+      names = "--retention",
+      description = "Seconds for which sinks keep records; 0 is forever.")
+  public int retentionSeconds;
+
+  public JobSettings getJobSettings() {
+    return new JobSettings(workload, syntax);
+  }
+
+  /** Returns the retention by sink name. */
+  public Map<String, Long> getRetentionMillis() {
+    Map<String, Long> retention = new HashMap<>();
+    if (retentionSeconds > 0) {
+      long millis = TimeUnit.SECONDS.toMillis(retentionSeconds);
+      getJobSettings().listSinks().forEach(sink -> retention.put(sink.getName(), millis));
+      if (hasArchive) {
+        retention.put("archive", millis);
+      }
+    }
+    return retention;
+  }
+
   /** Returns the parameters with which the fleet job must be deployed for this load. */
   public Map<String, String> getJobParameters() {
     Map<String, String> parameters = new HashMap<>();
@@ -42,6 +66,12 @@ public final class LoadOptions {
     parameters.put("archive", Boolean.toString(hasArchive));
     if (syntax == LineSyntax.JSON) {
       parameters.put("format", "json");
+    }
+    if (workload.dedupMillis > 0) {
+      parameters.put("dedupMs", Integer.toString(workload.dedupMillis));
+    }
+    if (workload.retireMillis > 0) {
+      parameters.put("retireMs", Integer.toString(workload.retireMillis));
     }
     return parameters;
   }

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -34,6 +35,7 @@ public final class LoadRun implements AutoCloseable {
 
   private final JobHandle job;
   private final boolean hasAllInput;
+  private final Duration retirementTimeout;
   private final OutputChecker checker;
   private final Violations violations;
   private final LatencyRecorder latencies;
@@ -51,9 +53,13 @@ public final class LoadRun implements AutoCloseable {
     this.job = job;
     this.latencies = latencies;
     hasAllInput = options.processCount == 1;
+    retirementTimeout = FINISH_TIMEOUT.plusMillis(options.workload.retireMillis);
     checker =
         new OutputChecker(
-            options.workload.windowMillis, options.hasArchive, hasAllInput, options.syntax);
+            options.getJobSettings(),
+            options.hasArchive,
+            hasAllInput,
+            () -> getClock().getElapsedNanos());
     violations = checker.getViolations();
     generatorThreads = new LoadThreads(violations);
     senderThreads = new LoadThreads(violations);
@@ -61,7 +67,7 @@ public final class LoadRun implements AutoCloseable {
     for (int gatewayIndex : options.listOwnGateways()) {
       addGateway(options, gatewayIndex, duration);
     }
-    for (Sink sink : Sink.values()) {
+    for (Sink sink : checker.listSinks()) {
       addFollower(sink.getName(), createBatchConsumer(sink));
     }
     if (options.hasArchive) {
@@ -124,6 +130,7 @@ public final class LoadRun implements AutoCloseable {
       } catch (CompletionException e) {
         violations.add("flush failed: " + e.getCause());
       }
+      waitForRetirements();
       followers.values().forEach(SinkFollower::requestEnd);
       readerThreads.joinThreads(FINISH_TIMEOUT);
     }
@@ -144,17 +151,27 @@ public final class LoadRun implements AutoCloseable {
     clients.forEach(GtflowClient::close);
   }
 
+  /** After a timeout, the completeness check reports the missing records. */
+  private void waitForRetirements() throws InterruptedException {
+    long deadlineNanos = clock.getElapsedNanos() + retirementTimeout.toNanos();
+    while (checker.hasParkedTrucks()
+        && violations.getDescriptions().isEmpty()
+        && clock.getElapsedNanos() < deadlineNanos) {
+      TimeUnit.MILLISECONDS.sleep(500);
+    }
+  }
+
   private void addGateway(LoadOptions options, int gatewayIndex, Duration duration)
       throws IOException {
     GtflowClient client = GtflowClient.connect(job.getConfig());
     clients.add(client);
     gateways.add(
         new Gateway(
-            options.workload.openStream(gatewayIndex, duration),
+            options.workload.openStream(gatewayIndex, duration, checker::isRetired),
             options.syntax,
             checker.createInput(),
             trackProducer(client, Source.PLANS, /* hasOwnConnections= */ false),
-            openTelemetryProducers(client, options)));
+            () -> openTelemetryProducers(client, options)));
   }
 
   /** Each opening waits for a checkpoint, which concurrent ones share. */

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Reads what a local cluster's processes use from Linux's /proc. Cumulative figures keep the last
@@ -22,7 +23,7 @@ public final class ResourceMeter {
   private static final int STEAL_FIELD_INDEX = 8;
 
   /**
-   * The sums over all nodes; the first three are cumulative.
+   * The sums over all nodes; the first four are cumulative.
    *
    * @param stealNanos the CPU time that the hypervisor has withheld from the whole machine
    */
@@ -30,15 +31,17 @@ public final class ResourceMeter {
       long cpuNanos,
       long stealNanos,
       long writtenBytes,
+      long readBytes,
       long residentBytes,
       long openFileCount,
       long storedBytes) {
-    public static final Usage UNKNOWN = new Usage(0, 0, 0, 0, 0, 0);
+    public static final Usage UNKNOWN = new Usage(0, 0, 0, 0, 0, 0, 0);
   }
 
   private final LocalCluster cluster;
   private final Map<Long, Long> cpuNanosByPid = new HashMap<>();
   private final Map<Long, Long> writtenBytesByPid = new HashMap<>();
+  private final Map<Long, Long> readBytesByPid = new HashMap<>();
   private long peakWorkerResidentBytes;
 
   public ResourceMeter(LocalCluster cluster) {
@@ -55,13 +58,15 @@ public final class ResourceMeter {
     long openFileCount = 0;
     long storedBytes = 0;
     for (LocalNode node : cluster.getNodes()) {
-      storedBytes += sumFileSizes(node.dataDirectory().toFile());
+      storedBytes += listDataFiles(node).stream().mapToLong(File::length).sum();
       for (ProcessHandle process : cluster.findProcess(node).stream().toList()) {
         Path directory = resolveProcDirectory(process);
         cpuNanosByPid.merge(process.pid(), readCpuNanos(process), Math::max);
         writtenBytesByPid.merge(
             process.pid(), readField(directory.resolve("io"), "write_bytes:"), Math::max);
-        residentBytes += 1024 * readField(directory.resolve("status"), "VmRSS:");
+        readBytesByPid.merge(
+            process.pid(), readField(directory.resolve("io"), "read_bytes:"), Math::max);
+        residentBytes += readResidentBytes(process);
         if (node.role() == NodeRole.WORKER) {
           long peakBytes = 1024 * readField(directory.resolve("status"), "VmHWM:");
           peakWorkerResidentBytes = Math.max(peakWorkerResidentBytes, peakBytes);
@@ -73,6 +78,7 @@ public final class ResourceMeter {
         sumValues(cpuNanosByPid),
         readStealNanos(),
         sumValues(writtenBytesByPid),
+        sumValues(readBytesByPid),
         residentBytes,
         openFileCount,
         storedBytes);
@@ -107,6 +113,14 @@ public final class ResourceMeter {
     return byteCount;
   }
 
+  static long readResidentBytes(ProcessHandle process) {
+    return 1024 * readField(resolveProcDirectory(process).resolve("status"), "VmRSS:");
+  }
+
+  static List<File> listDataFiles(LocalNode node) {
+    return walkFiles(node.dataDirectory().toFile()).toList();
+  }
+
   private static Path resolveProcDirectory(ProcessHandle process) {
     return Path.of("/proc", Long.toString(process.pid()));
   }
@@ -134,10 +148,10 @@ public final class ResourceMeter {
   }
 
   // java.io.File tolerates the files that nodes delete concurrently; Files.walk throws.
-  private static long sumFileSizes(File file) {
+  private static Stream<File> walkFiles(File file) {
     return file.isFile()
-        ? file.length()
-        : listFiles(file).stream().mapToLong(ResourceMeter::sumFileSizes).sum();
+        ? Stream.of(file)
+        : listFiles(file).stream().flatMap(ResourceMeter::walkFiles);
   }
 
   private static List<File> listFiles(File directory) {

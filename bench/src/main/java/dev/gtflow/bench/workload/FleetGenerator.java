@@ -1,10 +1,6 @@
 package dev.gtflow.bench.workload;
 
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.PriorityQueue;
 import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Generates one gateway's lines from a seed. Gateway {@code g} of {@code n} owns the trucks whose
@@ -13,31 +9,14 @@ import java.util.concurrent.TimeUnit;
  */
 final class FleetGenerator implements LineStream {
   private static final int MILLION = 1_000_000;
-  private static final long MAX_PLAN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-  /** Each makes a line invalid in both sources when it follows a truck identifier. */
-  private static final String[] INVALID_SUFFIXES = {
-    ",17,1799366400040,41.87",
-    ",17,1799366400040,90.000001,-87.629798,1000,100,88.5,1,,0",
-    ",17,1799366400040,41.878114,-87.629798,1000,100,188.5,2,,0",
-    ",17,1799366400040,41.878114,-87.629798,1000,100,88.5,1,,0,",
-    ",17,1799366400040,41.878114,-87.629798,1000,\t100,88.5,1,,0",
-    ",17,1799366400040,41.878114,-87.629798,1000,100,88.,1,,0",
-    ",9,\"C" + (char) 0xE9 + "\\\",185,41.0,-89.5,43.25,-86.0",
-    ",0,C0042,185,41.0,-89.5,43.25,-86.0"
-  };
-
-  private record PendingPlan(long scheduledNanos, byte[] line) {}
 
   private final WorkloadOptions options;
   private final double nanosPerEvent;
   private final SplittableRandom random;
   private final SimulatedTruck[] trucks;
   private final int hotTruckCount;
-  private final double[] cumulativeCustomerWeights;
   private final LineBuilder line;
-  private final PriorityQueue<PendingPlan> pendingPlans =
-      new PriorityQueue<>(Comparator.comparingLong(PendingPlan::scheduledNanos));
+  private final PlanQueue plans;
   private volatile long endNanos;
   private long eventCount;
   private int stoppedTruckCount;
@@ -46,22 +25,17 @@ final class FleetGenerator implements LineStream {
     this.options = options;
     this.nanosPerEvent = nanosPerEvent;
     this.endNanos = endNanos;
-    random = new SplittableRandom(options.seed * MILLION + gatewayIndex).split();
+    random = options.createRandom(gatewayIndex);
     line = new LineBuilder(256 + options.paddingBytes);
-    cumulativeCustomerWeights = new double[options.customerCount];
-    double weightSum = 0;
-    for (int index = 0; index < options.customerCount; index++) {
-      weightSum += Math.pow(index + 1, -options.customerSkew);
-      cumulativeCustomerWeights[index] = weightSum;
-    }
+    plans = new PlanQueue(options, random);
     int gatewayCount = options.gatewayCount;
-    trucks = new SimulatedTruck[(options.truckCount - gatewayIndex - 1) / gatewayCount + 1];
+    trucks = new SimulatedTruck[options.countTrucks(gatewayIndex)];
     hotTruckCount =
         Math.min(trucks.length, Math.max(1, (int) (trucks.length * options.hotTruckFraction)));
     for (int index = 0; index < trucks.length; index++) {
       trucks[index] = new SimulatedTruck(index * gatewayCount + gatewayIndex, options, random);
       if (random.nextInt(20) > 0) {
-        scheduleNextPlan(trucks[index], 0);
+        trucks[index].scheduleNextPlan(line, plans, 0);
       }
     }
   }
@@ -70,10 +44,7 @@ final class FleetGenerator implements LineStream {
   public boolean readLine(LineConsumer consumer) {
     long nowNanos = (long) (nanosPerEvent * (double) eventCount);
     boolean isEnding = nowNanos >= endNanos;
-    PendingPlan plan = pendingPlans.peek();
-    if (plan != null && (isEnding || plan.scheduledNanos() <= nowNanos)) {
-      pendingPlans.remove();
-      consumer.acceptLine(Source.PLANS, nowNanos, plan.line(), 0, plan.line().length);
+    if (plans.tryEmitPlan(consumer, nowNanos, isEnding)) {
       return true;
     }
     Source source = Source.TELEMETRY;
@@ -103,8 +74,7 @@ final class FleetGenerator implements LineStream {
     SimulatedTruck truck = trucks[random.nextInt(isHot ? hotTruckCount : trucks.length)];
     int draw = random.nextInt(MILLION) - options.badLinesPerMillion;
     if (draw < 0) {
-      truck.startLine(line).appendText(INVALID_SUFFIXES[random.nextInt(INVALID_SUFFIXES.length)]);
-      return random.nextInt(4) == 0 ? Source.PLANS : Source.TELEMETRY;
+      return InvalidLines.completeLine(truck.startLine(line), random);
     }
     if (draw < options.planChangesPerMillion) {
       changePlan(truck, nowNanos);
@@ -119,8 +89,7 @@ final class FleetGenerator implements LineStream {
   /** Formats the last event under the truck's present plan. */
   private void changePlan(SimulatedTruck truck, long nowNanos) {
     int previousPlanId = truck.getPlanId();
-    boolean isLate = random.nextInt(8) == 0;
-    scheduleNextPlan(truck, nowNanos + (isLate ? random.nextLong(MAX_PLAN_DELAY_NANOS) : 0));
+    truck.scheduleNextPlan(line, plans, nowNanos + plans.drawDelayNanos());
     formatEvent(truck, nowNanos, 1, previousPlanId);
   }
 
@@ -139,15 +108,5 @@ final class FleetGenerator implements LineStream {
   private void formatEvent(SimulatedTruck truck, long nowNanos, int ignition, int planId) {
     truck.formatNextEvent(line, nowNanos / MILLION, random.nextLong(), ignition, planId);
     line.appendSpaces(options.paddingBytes);
-  }
-
-  private void scheduleNextPlan(SimulatedTruck truck, long scheduledNanos) {
-    double[] weights = cumulativeCustomerWeights;
-    int searchResult = Arrays.binarySearch(weights, random.nextDouble(weights[weights.length - 1]));
-    truck.formatNextPlan(line, searchResult < 0 ? ~searchResult : searchResult, random);
-    pendingPlans.add(
-        new PendingPlan(
-            Math.max(scheduledNanos, options.withholdPlansMillis * MILLION),
-            Arrays.copyOf(line.getBytes(), line.getLength())));
   }
 }

@@ -11,6 +11,20 @@ public enum KeyStyle {
 
   private static final String[] COLLIDING_PAIRS = {"an", "bO", "c0"};
 
+  int parseTruckNumber(String truckId) {
+    return switch (this) {
+      case PLAIN -> Integer.parseInt(truckId.substring(1));
+      case LONG -> Integer.parseInt(truckId.substring(truckId.lastIndexOf('-') + 1));
+      case COLLIDING -> {
+        int number = 0;
+        for (int index = truckId.length() - 2; index >= 0; index -= 2) {
+          number = number * COLLIDING_PAIRS.length + truckId.charAt(index) - 'a';
+        }
+        yield number;
+      }
+    };
+  }
+
   void appendTruckId(LineBuilder line, int truckNumber) {
     switch (this) {
       case PLAIN -> line.appendChar('T').appendInteger(truckNumber, 6);

@@ -10,6 +10,9 @@ public interface LineConsumer {
    */
   void acceptLine(Source source, long scheduledNanos, byte[] bytes, int offset, int length);
 
+  /** Marks that the later telemetry lines are sent under new producer ids. */
+  default void endConnection() {}
+
   /** Completes the processing of the lines accepted so far. */
   default void flush() {}
 }

@@ -4,7 +4,7 @@ import java.util.SplittableRandom;
 
 /** A truck on a random walk, and the text of its lines. */
 final class SimulatedTruck {
-  private static final long FIRST_TIME_MILLIS = 1_799_366_400_000L;
+  static final long FIRST_TIME_MILLIS = 1_799_366_400_000L;
   private static final int ALERT_MASK = 0xFFF;
 
   private final KeyStyle keyStyle;
@@ -38,15 +38,8 @@ final class SimulatedTruck {
     return planId;
   }
 
-  /** Switches to a new plan and formats it. 1 in 16 has an edge at the truck's position. */
-  void formatNextPlan(LineBuilder line, int customerNumber, SplittableRandom random) {
-    planId++;
-    startLine(line).appendIntegerField(planId).appendText(",C").appendInteger(customerNumber, 4);
-    line.appendIntegerField(random.nextInt(400))
-        .appendDegreesField(latitude - (random.nextInt(16) == 0 ? 0 : 1_000_000))
-        .appendDegreesField(longitude - 1_500_000)
-        .appendDegreesField(latitude + 1_000_000)
-        .appendDegreesField(longitude + 1_500_000);
+  void scheduleNextPlan(LineBuilder line, PlanQueue plans, long scheduledNanos) {
+    plans.schedulePlan(startLine(line), ++planId, latitude, longitude, scheduledNanos);
   }
 
   /** Moves the truck by amounts taken from {@code randomBits}, and formats the event. */
@@ -59,21 +52,19 @@ final class SimulatedTruck {
     int noise = (int) ((randomBits >>> 13) & 511);
     boolean isNearSpeedLimit = ((randomBits >>> 22) & ALERT_MASK) == 0;
     boolean isNearTemperatureLimit = ((randomBits >>> 34) & ALERT_MASK) == 0;
-    startLine(line)
-        .appendIntegerField(sequence++)
-        .appendIntegerField(FIRST_TIME_MILLIS + clockOffsetMillis + elapsedMillis)
-        .appendDegreesField(latitude)
-        .appendDegreesField(longitude)
-        .appendIntegerField(odometerMeters)
-        .appendIntegerField(fuelMilliliters)
-        .appendTenthsField(isNearSpeedLimit ? 1200 + noise % 32 : 550 + noise)
-        .appendIntegerField(ignition);
-    if (isRefrigerated) {
-      line.appendTenthsField(isNearTemperatureLimit ? 80 + noise % 32 : noise / 2 - 220);
-    } else {
-      line.appendChar(',');
-    }
-    line.appendIntegerField(reportedPlanId);
+    int temperatureTenths = isNearTemperatureLimit ? 80 + noise % 32 : noise / 2 - 220;
+    new Telemetry(
+            sequence++,
+            FIRST_TIME_MILLIS + clockOffsetMillis + elapsedMillis,
+            latitude,
+            longitude,
+            odometerMeters,
+            fuelMilliliters,
+            isNearSpeedLimit ? 1200 + noise % 32 : 550 + noise,
+            ignition,
+            isRefrigerated ? temperatureTenths : Telemetry.NO_TEMPERATURE,
+            reportedPlanId)
+        .appendFields(startLine(line), "");
   }
 
   /** Lowers the counters, as after a replacement of the on-board unit. */

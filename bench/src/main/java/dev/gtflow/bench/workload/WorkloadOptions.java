@@ -3,11 +3,17 @@ package dev.gtflow.bench.workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Defines a load: generated from a seed, or read from files. The defaults are the peak load. */
 public final class WorkloadOptions {
+  /** Far above the delay between two consecutive lines, within which no truck may retire. */
+  private static final int MIN_RETIRE_MILLIS = 1000;
+
   @Option(names = "--rate", description = "Telemetry events per second, of all gateways.")
   public long eventsPerSecond = 1_500_000;
 
@@ -25,6 +31,22 @@ public final class WorkloadOptions {
 
   @Option(names = "--window-ms", description = "The job's windowMs; truck clocks spread over it.")
   public int windowMillis = 10_000;
+
+  @Option(names = "--dedup-ms", description = "The job's dedupMs. Adds a fill and retransmissions.")
+  public int dedupMillis;
+
+  @Option(names = "--retire-ms", description = "The job's retireMs.")
+  public int retireMillis;
+
+  @Option(
+      names = "--retirements",
+      description = "With --retire-ms, retirements per million events.")
+  public int retirementsPerMillion = 1;
+
+  @Option(names = "--fill-rate", description = "Events per second during the fill; 0 is --rate.")
+  public long fillEventsPerSecond;
+
+  @Mixin public OutageOptions outages = new OutageOptions();
 
   @Option(names = "--hot-trucks", description = "Fraction of trucks that are hot.")
   public double hotTruckFraction = 0.01;
@@ -64,6 +86,16 @@ public final class WorkloadOptions {
   /** Returns the number of streams: of files in the input directory, if there is one. */
   public int countGateways() throws IOException {
     checkRange("--rate", eventsPerSecond, 1, 1_000_000_000);
+    checkRange("--fill-rate", fillEventsPerSecond, 0, 1_000_000_000);
+    if (dedupMillis != 0) {
+      checkRange("--dedup-ms", dedupMillis, EventFunction.INTERVAL_MILLIS, Integer.MAX_VALUE);
+    }
+    if (retireMillis != 0) {
+      checkRange("--retire-ms", retireMillis, MIN_RETIRE_MILLIS, Integer.MAX_VALUE);
+    }
+    if (outages.gatewayFraction > 0 && (dedupMillis == 0 || inputDirectory != null)) {
+      throw new IllegalArgumentException("--outage-gateways needs --dedup-ms and generated input");
+    }
     if (inputDirectory == null) {
       checkRange("--trucks", truckCount, 1, 40_000_000);
       checkRange("--gateways", gatewayCount, 1, truckCount);
@@ -78,12 +110,52 @@ public final class WorkloadOptions {
     return new InputDirectory(inputDirectory).countGateways();
   }
 
-  /** Opens one gateway's stream. A generated stream ends after {@code duration}. */
+  /** Opens one gateway's stream, in which no retired truck returns. */
   public LineStream openStream(int gatewayIndex, Duration duration) throws IOException {
+    return openStream(gatewayIndex, duration, truckId -> false);
+  }
+
+  /**
+   * Opens one gateway's stream. A generated stream ends after {@code duration}, fill included.
+   *
+   * @param isRetired tells whether a parked truck's retirement has been read
+   */
+  public LineStream openStream(int gatewayIndex, Duration duration, Predicate<String> isRetired)
+      throws IOException {
     double nanosPerEvent = 1e9 * countGateways() / (double) eventsPerSecond;
-    return inputDirectory == null
+    if (inputDirectory != null) {
+      return new InputDirectory(inputDirectory).openStream(gatewayIndex, nanosPerEvent, speed);
+    }
+    return dedupMillis == 0 && retireMillis == 0
         ? new FleetGenerator(this, gatewayIndex, nanosPerEvent, duration.toNanos())
-        : new InputDirectory(inputDirectory).openStream(gatewayIndex, nanosPerEvent, speed);
+        : new LargeStateGenerator(this, gatewayIndex, nanosPerEvent, duration.toNanos(), isRetired);
+  }
+
+  /** Returns the time until every truck has sent a full deduplication window. */
+  public long computeFillNanos() {
+    long rate = fillEventsPerSecond == 0 ? eventsPerSecond : fillEventsPerSecond;
+    return inputDirectory == null
+        ? (long) (1e9 * truckCount * countWindowEvents() / (double) rate)
+        : 0;
+  }
+
+  /** Returns whether a generated truck's gateway takes part in the long outage. */
+  public boolean hasLongOutage(String truckId) {
+    return outages.hasLongOutage(keyStyle.parseTruckNumber(truckId) % gatewayCount, gatewayCount);
+  }
+
+  /** Returns the events that span one deduplication window, or 0 without deduplication. */
+  int countWindowEvents() {
+    return dedupMillis == 0 ? 0 : dedupMillis / EventFunction.INTERVAL_MILLIS + 1;
+  }
+
+  /** Gateway {@code g} of {@code n} owns the trucks whose number is {@code g} modulo {@code n}. */
+  int countTrucks(int gatewayIndex) {
+    return (truckCount - gatewayIndex - 1) / gatewayCount + 1;
+  }
+
+  SplittableRandom createRandom(int gatewayIndex) {
+    return new SplittableRandom(seed * 1_000_000 + gatewayIndex).split();
   }
 
   private static void checkRange(String option, long value, long minimum, long maximum) {

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.gtflow.bench.check.OutputRecord.RetiredTruck;
+import dev.gtflow.bench.workload.EventFunction;
 import dev.gtflow.bench.workload.LineConsumer;
 import dev.gtflow.bench.workload.LineSyntax;
 import dev.gtflow.bench.workload.Source;
+import dev.gtflow.bench.workload.WorkloadOptions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -25,7 +28,12 @@ class OutputCheckerTest {
           "T1,2,1100,41,-87,110,11,130,0,,7",
           "T1,3,1200,41,-87,130,13,130,0,,7",
           "T1,invalid",
-          "T2,invalid");
+          "T2,invalid",
+          "T1,1,1000,41,-87,100,10,130,1,,7",
+          "T1,2,1100,41,-87,110,11,130,0,,7",
+          "T3,9,1000,41,-87,100,10,50,0,,0");
+  private static final JobSettings SETTINGS =
+      new JobSettings(1000, 1000, 1000, LineSyntax.CSV, new EventFunction(new WorkloadOptions()));
 
   @ParameterizedTest
   @EnumSource
@@ -43,12 +51,14 @@ class OutputCheckerTest {
     assertThat(violations.isEmpty()).isEqualTo(sink == Sink.ALERTS);
   }
 
+  /** The two records of {@code retired} belong to different trucks. */
   @ParameterizedTest
   @EnumSource
   void detectsSwapUnlessSinkIsUnordered(Sink sink) {
     List<String> violations = checkAlteredSink(sink, records -> Collections.swap(records, 0, 1));
 
-    assertThat(violations.isEmpty()).isEqualTo(sink == Sink.ALERTS || sink == Sink.REJECTS);
+    assertThat(violations.isEmpty())
+        .isEqualTo(List.of(Sink.ALERTS, Sink.REJECTS, Sink.RETIRED).contains(sink));
   }
 
   @ParameterizedTest
@@ -88,7 +98,7 @@ class OutputCheckerTest {
 
   private static List<String> checkOutput(
       Sink alteredSink, Consumer<List<ObjectNode>> alteration, List<String> archive) {
-    OutputChecker checker = new OutputChecker(1000, true, true);
+    OutputChecker checker = new OutputChecker(SETTINGS, true, true, () -> Long.MAX_VALUE);
     writeInput(checker.createInput());
     for (Sink sink : Sink.values()) {
       List<ObjectNode> records = createCorrectRecords(sink);
@@ -107,13 +117,18 @@ class OutputCheckerTest {
     ObjectMapper mapper = new ObjectMapper();
     writeInput(
         new ReferenceModel(
-            1000,
-            LineSyntax.CSV,
+            SETTINGS,
+            new RetirementChecker(new Violations()),
             (target, expected) -> {
               if (target == sink) {
                 records.add(mapper.valueToTree(expected.record()));
               }
-            }));
+            },
+            alert -> {}));
+    if (sink == Sink.RETIRED) {
+      records.add(mapper.valueToTree(new RetiredTruck("T1", 2, 3)));
+      records.add(mapper.valueToTree(new RetiredTruck("T3", 1, 9)));
+    }
     if (sink == Sink.BILLING) {
       records.get(0).put("lineNo", 1).put("balanceMillicents", 2000);
       records.get(1).put("lineNo", 2).put("balanceMillicents", 6000);

@@ -8,7 +8,6 @@ import dev.gtflow.bench.check.OutputRecord.BillingLine;
 import dev.gtflow.bench.check.OutputRecord.FuelTax;
 import dev.gtflow.bench.check.OutputRecord.Reject;
 import dev.gtflow.bench.check.OutputRecord.Segment;
-import dev.gtflow.bench.workload.LineSyntax;
 import dev.gtflow.bench.workload.Source;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +18,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReferenceModelTest {
   private final List<ExpectedRecord> output = new ArrayList<>();
   private final ReferenceModel model =
-      new ReferenceModel(1000, LineSyntax.CSV, (sink, record) -> output.add(record));
+      new ReferenceModel(
+          JobSettings.ofWindow(1000),
+          new RetirementChecker(new Violations()),
+          (sink, record) -> output.add(record),
+          alert -> {});
   private long lineNumber;
 
   @Test

@@ -10,10 +10,16 @@ import dev.gtflow.api.JobParameters;
 import dev.gtflow.api.Key;
 import dev.gtflow.api.KeyOrdered;
 import dev.gtflow.api.Pipeline;
+import dev.gtflow.api.StageOutputs;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.format.RecordFormat;
+import dev.gtflow.api.operator.Output;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Turns truck telemetry and route plans into fuel-tax and billing records.
@@ -21,7 +27,9 @@ import java.util.Optional;
  * <p>Parameters: {@code windowMs} (10000) is the longest segment; {@code archive} (false) also
  * stores every telemetry line; {@code shuffle} (false) repartitions every event after parsing,
  * which tests an all-to-all channel at the full rate and gives the same output; {@code format}
- * (csv) may be json.
+ * (csv) may be json. {@code dedupMs} (0) diverts to {@code duplicates} each event that repeats one
+ * within that span of the truck's time; {@code retireMs} (0) deletes a parked truck after that long
+ * without a line, and reports it in {@code retired}.
  */
 public final class FleetJob implements Job {
   private static final Key<Text> TRUCK = Key.ofText("truckId");
@@ -33,8 +41,47 @@ public final class FleetJob implements Job {
           "shuffledTruckId",
           Codecs.ofConverted(Codecs.ofOptional(Codecs.TEXT), Optional::orElseThrow, Optional::of));
 
+  /**
+   * What differs in a job that deduplicates.
+   *
+   * @param events the parser's output, which is the join's first input
+   * @param sinks the join's outputs that are written to sinks of the same name
+   */
+  private record Variant<T>(
+      Output<T> events,
+      EventFactory<T> factory,
+      Function<T, Text> keySelector,
+      Join.Factory<T> join,
+      List<Output<?>> sinks) {}
+
   @Override
   public void define(Pipeline pipeline, JobParameters parameters) {
+    long dedupMs = getOptionalMillis(parameters, "dedupMs");
+    Variant<?> variant =
+        dedupMs == 0
+            ? new Variant<>(
+                Event.OUTPUT,
+                (event, speedTenths, temperatureTenths) -> event,
+                Event::truckId,
+                PlanJoin::new,
+                List.of())
+            : new Variant<>(
+                Reading.OUTPUT,
+                Reading::new,
+                Reading::getTruckId,
+                (context, joinedEvents) ->
+                    new DeduplicatingJoin(
+                        context,
+                        new PlanJoin(context, joinedEvents),
+                        new PlainRememberedEvents(context),
+                        dedupMs),
+                List.of(Duplicate.OUTPUT));
+    defineStages(pipeline, parameters, variant);
+  }
+
+  private static <T> void defineStages(
+      Pipeline pipeline, JobParameters parameters, Variant<T> variant) {
+    long retireMs = getOptionalMillis(parameters, "retireMs");
     long windowMs = parameters.getPositiveLong("windowMs", 10_000);
     boolean isShuffled = parameters.getBoolean("shuffle", false);
     Key<Text> truck = isShuffled ? SHUFFLED_TRUCK : TRUCK;
@@ -51,9 +98,11 @@ public final class FleetJob implements Job {
         telemetryLines.process(
             "parse",
             isJson
-                ? context -> new JsonTelemetryParser(context, telemetryFormat)
-                : TelemetryParser::new,
-            Event.OUTPUT,
+                ? context ->
+                    new JsonTelemetryParser<>(
+                        context, telemetryFormat, variant.events(), variant.factory())
+                : context -> new TelemetryParser<>(context, variant.events(), variant.factory()),
+            variant.events(),
             Alert.OUTPUT,
             Reject.OUTPUT);
     var parsePlans =
@@ -63,23 +112,26 @@ public final class FleetJob implements Job {
             Plan.OUTPUT,
             Reject.OUTPUT);
 
-    var events = parse.get(Event.OUTPUT).keyBy(truck, Event::truckId);
+    var events = parse.get(variant.events()).keyBy(truck, variant.keySelector());
     var plans = parsePlans.get(Plan.OUTPUT).keyBy(truck, Plan::truckId);
     if (isShuffled) {
       events = events.commitArrivalOrder("merge-events");
       plans = plans.commitArrivalOrder("merge-plans");
     }
-    var join = events.coProcess("join", plans, byTruck, PlanJoin::new, JoinedEvent.OUTPUT);
+    List<Output<?>> joinOutputs = new ArrayList<>(variant.sinks());
+    joinOutputs.add(retireMs == 0 ? JoinedEvent.OUTPUT : TruckUpdate.OUTPUT);
+    var join =
+        events.coProcess(
+            "join",
+            plans,
+            byTruck,
+            context ->
+                retireMs == 0
+                    ? variant.join().createJoin(context, context.getEmitter(JoinedEvent.OUTPUT))
+                    : new RetiringJoin<>(context, variant.join(), Duration.ofMillis(retireMs)),
+            joinOutputs.toArray(Output<?>[]::new));
     var window =
-        join.get(JoinedEvent.OUTPUT)
-            .keyBy(truck, joined -> joined.event().truckId())
-            .process(
-                "window",
-                byTruck,
-                context -> new SegmentWindow(context, windowMs),
-                Segment.OUTPUT,
-                FuelTax.OUTPUT,
-                Charge.OUTPUT);
+        retireMs == 0 ? addWindow(join, truck, windowMs) : addRetiringWindow(join, truck, windowMs);
     var ledger =
         window
             .get(Charge.OUTPUT)
@@ -94,9 +146,50 @@ public final class FleetJob implements Job {
     parse.get(Alert.OUTPUT).writeTo("alerts", unordered().atLeastOnce());
     var rejects = parse.get(Reject.OUTPUT).merge(parsePlans.get(Reject.OUTPUT));
     rejects.writeTo("rejects", unordered().exactlyOnce());
+    variant.sinks().forEach(output -> join.get(output).writeTo(output.name(), byTruck));
+    if (retireMs > 0) {
+      window.get(RetiredTruck.OUTPUT).writeTo("retired", byTruck);
+    }
     if (hasArchive) {
       telemetryLines.writeTo("archive", orderedBy(TRUCK).exactlyOnce());
     }
+  }
+
+  private static StageOutputs<KeyOrdered, ExactlyOnce> addWindow(
+      StageOutputs<KeyOrdered, ExactlyOnce> join, Key<Text> truck, long windowMs) {
+    return join.get(JoinedEvent.OUTPUT)
+        .keyBy(truck, joined -> joined.event().truckId())
+        .process(
+            "window",
+            orderedBy(truck).exactlyOnce(),
+            context -> new SegmentWindow(context, windowMs),
+            Segment.OUTPUT,
+            FuelTax.OUTPUT,
+            Charge.OUTPUT);
+  }
+
+  private static StageOutputs<KeyOrdered, ExactlyOnce> addRetiringWindow(
+      StageOutputs<KeyOrdered, ExactlyOnce> join, Key<Text> truck, long windowMs) {
+    return join.get(TruckUpdate.OUTPUT)
+        .keyBy(truck, TruckUpdate::truckId)
+        .process(
+            "window",
+            orderedBy(truck).exactlyOnce(),
+            context -> new RetiringWindow(context, windowMs),
+            Segment.OUTPUT,
+            FuelTax.OUTPUT,
+            Charge.OUTPUT,
+            RetiredTruck.OUTPUT);
+  }
+
+  /** Returns a duration parameter whose default, 0, disables its step. */
+  private static long getOptionalMillis(JobParameters parameters, String name) {
+    long millis = parameters.getLong(name, 0);
+    if (millis < 0) {
+      throw new IllegalArgumentException(
+          "parameter \"" + name + "\" must not be negative, got " + millis);
+    }
+    return millis;
   }
 
   private static boolean isJsonFormat(JobParameters parameters) {

@@ -10,11 +10,12 @@ import dev.gtflow.api.format.RecordDecoder;
 import dev.gtflow.api.format.RecordFormat;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.api.operator.Output;
 import dev.gtflow.api.operator.StageContext;
 import java.util.Optional;
 
 /** Like {@link TelemetryParser}, for JSON lines. */
-final class JsonTelemetryParser implements OneInputOperator<Text> {
+final class JsonTelemetryParser<T> implements OneInputOperator<Text> {
   static final RecordFormat<Line> FORMAT = RecordFormat.ofJson(Line.class);
   static final long MAX_18_DIGITS = 999_999_999_999_999_999L;
 
@@ -50,13 +51,16 @@ final class JsonTelemetryParser implements OneInputOperator<Text> {
   }
 
   private final RecordDecoder<Line> decoder;
-  private final Emitter<Event> events;
+  private final EventFactory<T> factory;
+  private final Emitter<T> events;
   private final Emitter<Alert> alerts;
   private final Emitter<Reject> rejects;
 
-  JsonTelemetryParser(StageContext context, RecordFormat<Line> format) {
+  JsonTelemetryParser(
+      StageContext context, RecordFormat<Line> format, Output<T> output, EventFactory<T> factory) {
+    this.factory = factory;
     decoder = format.createDecoder();
-    events = context.getEmitter(Event.OUTPUT);
+    events = context.getEmitter(output);
     alerts = context.getEmitter(Alert.OUTPUT);
     rejects = context.getEmitter(Reject.OUTPUT);
   }
@@ -73,9 +77,10 @@ final class JsonTelemetryParser implements OneInputOperator<Text> {
     if (line.speedTenths() > TelemetryParser.MAX_SPEED_TENTHS) {
       alerts.emit(new Alert(line.truckId(), line.seq(), "speed"));
     }
-    if (line.temperatureTenths().orElse(0) > TelemetryParser.MAX_TEMPERATURE_TENTHS) {
+    int temperatureTenths = line.temperatureTenths().orElse(Reading.NO_TEMPERATURE);
+    if (temperatureTenths > TelemetryParser.MAX_TEMPERATURE_TENTHS) {
       alerts.emit(new Alert(line.truckId(), line.seq(), "temperature"));
     }
-    events.emit(line.toEvent());
+    events.emit(factory.createRecord(line.toEvent(), line.speedTenths(), temperatureTenths));
   }
 }

@@ -4,7 +4,6 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.KeyedContext;
-import dev.gtflow.api.operator.TwoInputOperator;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.RowState;
@@ -14,7 +13,7 @@ import java.util.Optional;
  * Matches each event with the plan that it names. If that plan has not arrived, the event and the
  * truck's later events wait, so the result does not depend on how the two inputs interleave.
  */
-final class PlanJoin implements TwoInputOperator<Event, Plan> {
+final class PlanJoin implements Join<Event> {
   /** The highest plan that the truck's events have used. */
   private enum ActivePlan {
     PLAN_ID,
@@ -30,12 +29,12 @@ final class PlanJoin implements TwoInputOperator<Event, Plan> {
   private final ListState<Event> waitingEvents;
   private final Emitter<JoinedEvent> joinedEvents;
 
-  PlanJoin(KeyedContext<Text> context) {
+  PlanJoin(KeyedContext<Text> context, Emitter<JoinedEvent> joinedEvents) {
     this.context = context;
+    this.joinedEvents = joinedEvents;
     activePlan = context.getRowState("active-plan", ActivePlan.class);
     futurePlans = context.getMapState("future-plans", Codecs.LONG, Plan.OUTPUT.codec());
     waitingEvents = context.getListState("waiting-events", Event.OUTPUT.codec());
-    joinedEvents = context.getEmitter(JoinedEvent.OUTPUT);
   }
 
   @Override
@@ -65,6 +64,17 @@ final class PlanJoin implements TwoInputOperator<Event, Plan> {
         return;
       }
     }
+  }
+
+  @Override
+  public boolean hasWaitingEvents() {
+    return !waitingEvents.isEmpty();
+  }
+
+  @Override
+  public void deleteTruck() {
+    activePlan.clear();
+    futurePlans.clear();
   }
 
   /** Emits the joined event, or returns false if its plan is missing. */

@@ -67,6 +67,15 @@ final class SegmentWindow implements OneInputOperator<JoinedEvent> {
     }
   }
 
+  /** Deletes the current truck, which must have no open segment. */
+  RetiredTruck deleteTruck(Text truckId) {
+    RetiredTruck retired =
+        new RetiredTruck(truckId, row.get(Field.SEGMENT_NO), row.get(Field.LAST_SEQ));
+    row.clear();
+    latestTariff.clear();
+    return retired;
+  }
+
   private boolean continuesSegment(long timeMs, int jurisdiction, long planId) {
     long offsetMs = timeMs - row.get(Field.WINDOW_START_MS);
     return row.get(Field.EVENT_COUNT) != 0

@@ -3,6 +3,7 @@ package dev.gtflow.examples.fleet;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.api.operator.Output;
 import dev.gtflow.api.operator.StageContext;
 import dev.gtflow.api.text.FieldReader;
 import dev.gtflow.api.text.LineFormat;
@@ -11,7 +12,7 @@ import dev.gtflow.api.text.LineFormat.OptionalField;
 import dev.gtflow.api.text.LineFormat.TextField;
 
 /** Turns each telemetry line into an event and its alerts, or into a reject. */
-final class TelemetryParser implements OneInputOperator<Text> {
+final class TelemetryParser<T> implements OneInputOperator<Text> {
   private static final LineFormat FORMAT = new LineFormat(',');
   private static final TextField TRUCK_ID = FORMAT.addIdentifier(32);
   private static final NumberField SEQ = FORMAT.addUnsigned(18);
@@ -29,12 +30,14 @@ final class TelemetryParser implements OneInputOperator<Text> {
   static final long MAX_TEMPERATURE_TENTHS = 80;
 
   private final FieldReader fields = FORMAT.createReader();
-  private final Emitter<Event> events;
+  private final EventFactory<T> factory;
+  private final Emitter<T> events;
   private final Emitter<Alert> alerts;
   private final Emitter<Reject> rejects;
 
-  TelemetryParser(StageContext context) {
-    events = context.getEmitter(Event.OUTPUT);
+  TelemetryParser(StageContext context, Output<T> output, EventFactory<T> factory) {
+    this.factory = factory;
+    events = context.getEmitter(output);
     alerts = context.getEmitter(Alert.OUTPUT);
     rejects = context.getEmitter(Reject.OUTPUT);
   }
@@ -50,10 +53,11 @@ final class TelemetryParser implements OneInputOperator<Text> {
     if (fields.get(SPEED_TENTHS) > MAX_SPEED_TENTHS) {
       emitAlert("speed");
     }
-    if (fields.getOrDefault(TEMPERATURE_TENTHS, 0) > MAX_TEMPERATURE_TENTHS) {
+    int temperatureTenths = (int) fields.getOrDefault(TEMPERATURE_TENTHS, Reading.NO_TEMPERATURE);
+    if (temperatureTenths > MAX_TEMPERATURE_TENTHS) {
       emitAlert("temperature");
     }
-    events.emit(
+    Event event =
         new Event(
             fields.get(TRUCK_ID),
             fields.get(SEQ),
@@ -63,7 +67,8 @@ final class TelemetryParser implements OneInputOperator<Text> {
             fields.get(ODOMETER_M),
             fields.get(FUEL_ML),
             fields.get(IGNITION) == 1,
-            fields.get(PLAN_ID)));
+            fields.get(PLAN_ID));
+    events.emit(factory.createRecord(event, (int) fields.get(SPEED_TENTHS), temperatureTenths));
   }
 
   private void emitAlert(String kind) {
