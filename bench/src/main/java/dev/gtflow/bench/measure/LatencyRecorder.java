@@ -47,6 +47,13 @@ public final class LatencyRecorder {
   }
 
   private void recordOutput(Sink sink, ExpectedRecord match, long receiveNanos) {
+    if (sink == Sink.RETIRED) {
+      // An idle timer starts again after an outage, so its delay is no measure of a stall.
+      if (isMeasured(match.triggerNanos())) {
+        getHistogram(sink).recordValue(computeLatencyMillis(match.triggerNanos(), receiveNanos));
+      }
+      return;
+    }
     long latencyMillis = recordLatency(getHistogram(sink), match.triggerNanos(), receiveNanos);
     if (sink == Sink.BILLING) {
       recentBillingLines.recordValue(latencyMillis);
@@ -107,14 +114,22 @@ public final class LatencyRecorder {
     return result;
   }
 
+  private boolean isMeasured(long scheduledNanos) {
+    return scheduledNanos >= startNanos && scheduledNanos < endNanos;
+  }
+
   private Histogram getHistogram(Sink sink) {
     return outputs.computeIfAbsent(sink, key -> new Histogram(3));
   }
 
+  private static long computeLatencyMillis(long scheduledNanos, long receiveNanos) {
+    return Math.max(0, TimeUnit.NANOSECONDS.toMillis(receiveNanos - scheduledNanos));
+  }
+
   private long recordLatency(Histogram histogram, long scheduledNanos, long receiveNanos) {
-    long latencyMillis = Math.max(0, TimeUnit.NANOSECONDS.toMillis(receiveNanos - scheduledNanos));
+    long latencyMillis = computeLatencyMillis(scheduledNanos, receiveNanos);
     recentMaxMillis = Math.max(recentMaxMillis, latencyMillis);
-    if (scheduledNanos >= startNanos && scheduledNanos < endNanos) {
+    if (isMeasured(scheduledNanos)) {
       histogram.recordValue(latencyMillis);
     }
     return latencyMillis;

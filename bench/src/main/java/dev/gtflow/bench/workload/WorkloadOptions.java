@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -131,12 +132,11 @@ public final class WorkloadOptions {
         : new LargeStateGenerator(this, gatewayIndex, nanosPerEvent, duration.toNanos(), isRetired);
   }
 
-  /** Returns the time until every truck has sent a full deduplication window. */
+  /** Returns the time, in whole seconds, until every truck has sent a full deduplication window. */
   public long computeFillNanos() {
     long rate = fillEventsPerSecond == 0 ? eventsPerSecond : fillEventsPerSecond;
-    return inputDirectory == null
-        ? (long) (1e9 * truckCount * countWindowEvents() / (double) rate)
-        : 0;
+    long eventCount = inputDirectory == null ? (long) truckCount * countWindowEvents() : 0;
+    return TimeUnit.SECONDS.toNanos((eventCount + rate - 1) / rate);
   }
 
   /** Returns whether a generated truck's gateway takes part in the long outage. */

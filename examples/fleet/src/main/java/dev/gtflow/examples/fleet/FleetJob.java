@@ -29,7 +29,9 @@ import java.util.function.Function;
  * which tests an all-to-all channel at the full rate and gives the same output; {@code format}
  * (csv) may be json. {@code dedupMs} (0) diverts to {@code duplicates} each event that repeats one
  * within that span of the truck's time; {@code retireMs} (0) deletes a parked truck after that long
- * without a line, and reports it in {@code retired}.
+ * without a line, and reports it in {@code retired}. {@code plainState} (false) remembers events in
+ * a map and a list instead of an ordered map, which is slower and tests those states at a large
+ * size.
  */
 public final class FleetJob implements Job {
   private static final Key<Text> TRUCK = Key.ofText("truckId");
@@ -57,6 +59,7 @@ public final class FleetJob implements Job {
   @Override
   public void define(Pipeline pipeline, JobParameters parameters) {
     long dedupMs = getOptionalMillis(parameters, "dedupMs");
+    boolean hasPlainState = parameters.getBoolean("plainState", false);
     Variant<?> variant =
         dedupMs == 0
             ? new Variant<>(
@@ -73,7 +76,9 @@ public final class FleetJob implements Job {
                     new DeduplicatingJoin(
                         context,
                         new PlanJoin(context, joinedEvents),
-                        new PlainRememberedEvents(context),
+                        hasPlainState
+                            ? new PlainRememberedEvents(context)
+                            : new OrderedRememberedEvents(context),
                         dedupMs),
                 List.of(Duplicate.OUTPUT));
     defineStages(pipeline, parameters, variant);

@@ -149,7 +149,8 @@ class FleetLargeStateTest {
 
   private static void runTest(Map<String, String> parameters, Consumer<JobTester> test) {
     for (Map<String, String> variant :
-        List.<Map<String, String>>of(Map.of(), Map.of("shuffle", "true"))) {
+        List.<Map<String, String>>of(
+            Map.of(), Map.of("shuffle", "true"), Map.of("plainState", "true"))) {
       Map<String, String> combined = new HashMap<>(parameters);
       combined.putAll(variant);
       JobTester.forEachSeed(new FleetJob(), combined, test);
