@@ -6,10 +6,11 @@ set -euo pipefail
 seed_count=${2:-2000}
 thread_count=${3:-$(nproc)}
 source_directories=(client/src/main runtime/src/main server/src/main protocol/src/main)
+job_kinds=CHANNEL_TYPES
 run_seeds() {
   mvn -B -q -Dquick -Dmaven.test.skip -pl simulation -am package || return
   for ((first_seed = 0, count = 20; first_seed < seed_count; first_seed += count, count *= 2)); do
-    simulation/simulate "$first_seed" "$count" "$thread_count" || return
+    simulation/simulate --jobs "$job_kinds" "$first_seed" "$count" "$thread_count" || return
   done
 }
 source "$(dirname "$0")/../config/mutations.sh"

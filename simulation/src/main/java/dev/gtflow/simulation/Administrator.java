@@ -26,15 +26,14 @@ final class Administrator {
   private final SimulatedCluster cluster;
   private final AdminClient admin;
   private final RandomGenerator random;
-  private final Map<String, Long> retentionMillis;
+  private final JobSpec job;
   private String commandName = "";
   private CompletableFuture<?> command = CompletableFuture.completedFuture(null);
   private int codeVersion;
   private Optional<Supplier<CompletableFuture<Void>>> abandonedChange = Optional.empty();
 
-  Administrator(
-      SimulatedCluster cluster, RandomGenerator random, Map<String, Long> retentionMillis) {
-    this.retentionMillis = retentionMillis;
+  Administrator(SimulatedCluster cluster, RandomGenerator random, JobSpec job) {
+    this.job = job;
     this.cluster = cluster;
     this.admin = cluster.startAdminClient();
     this.random = random;
@@ -61,7 +60,7 @@ final class Administrator {
   }
 
   void deployJob() {
-    startCommand("deploy", () -> requestDeployment(ChannelTypesJob.NAME));
+    startCommand("deploy", () -> requestDeployment(job.getJobName()));
   }
 
   void restoreJob(Backups.Backup backup) {
@@ -70,12 +69,11 @@ final class Administrator {
         () ->
             cluster
                 .startBackupClient(backup.repository())
-                .restoreJob(
-                    Optional.of(backup.id()), ChannelTypesJob.NAME, /* isStopped= */ false));
+                .restoreJob(Optional.of(backup.id()), job.getJobName(), /* isStopped= */ false));
   }
 
   void flushJob(Duration timeout, Runnable onFlushed) {
-    startCommand("flush", () -> admin.flushJob(ChannelTypesJob.NAME, timeout).thenRun(onFlushed));
+    startCommand("flush", () -> admin.flushJob(job.getJobName(), timeout).thenRun(onFlushed));
   }
 
   void deployAndDeleteJob() {
@@ -91,9 +89,8 @@ final class Administrator {
         "stop and resume",
         () ->
             admin
-                .changeJob(ChannelTypesJob.NAME, ChangeJob.Action.STOP)
-                .thenCompose(
-                    unused -> admin.changeJob(ChannelTypesJob.NAME, ChangeJob.Action.RESUME)));
+                .changeJob(job.getJobName(), ChangeJob.Action.STOP)
+                .thenCompose(unused -> admin.changeJob(job.getJobName(), ChangeJob.Action.RESUME)));
   }
 
   /** Faults may keep the channels from draining, and the cluster then refuses the upgrade. */
@@ -131,7 +128,7 @@ final class Administrator {
                       this::requestRepartitioning, AdminErrors.REPARTITION_FAILED);
           CompletableFuture<Void> abort =
               trigger.thenCompose(
-                  unused -> admin.changeJob(ChannelTypesJob.NAME, ChangeJob.Action.ABORT));
+                  unused -> admin.changeJob(job.getJobName(), ChangeJob.Action.ABORT));
           // An abort is refused before the change begins and after it ends, which must then
           // succeed.
           return abort
@@ -176,25 +173,20 @@ final class Administrator {
 
   private CompletableFuture<Void> requestDeployment(String jobName) {
     return admin.deployJob(
-        jobName,
-        ChannelTypesJob.createJar(0),
-        cluster.getShape().createDeployOptions(random, retentionMillis));
+        jobName, ChannelTypesJob.createJar(0), job.drawDeployOptions(cluster.getShape(), random));
   }
 
   private CompletableFuture<Void> requestUpgrade(boolean changesCode) {
     return admin.upgradeJob(
-        ChannelTypesJob.NAME,
+        job.getJobName(),
         ChannelTypesJob.createJar(changesCode ? ++codeVersion : codeVersion),
-        UpgradeOptions.DEFAULT);
+        changesCode ? job.drawUpgradeOptions(random) : UpgradeOptions.DEFAULT);
   }
 
   private CompletableFuture<Void> requestRepartitioning() {
     Map<String, Integer> stageCounts =
-        random.nextBoolean()
-            ? Map.of()
-            : Map.of("number", random.nextInt(1, 4), "scatter", random.nextInt(1, 3));
-    return admin.repartitionJob(
-        ChannelTypesJob.NAME, Optional.of(random.nextInt(1, 5)), stageCounts);
+        random.nextBoolean() ? Map.of() : job.drawStageCounts(random);
+    return admin.repartitionJob(job.getJobName(), Optional.of(random.nextInt(1, 5)), stageCounts);
   }
 
   private CompletableFuture<Void> tolerateAbandonment(
@@ -203,6 +195,7 @@ final class Administrator {
         .get()
         .exceptionally(
             cause -> {
+              LOG.info("the change was abandoned: {}", cause.getMessage());
               abandonedChange = Optional.of(change);
               return tolerateRefusal(cause, code);
             });

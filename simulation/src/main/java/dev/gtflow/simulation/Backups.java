@@ -18,12 +18,14 @@ final class Backups {
       BackupRepository repository, String id, Map<ProducerInput, Integer> coveredCounts) {}
 
   private final SimulatedCluster cluster;
+  private final String jobName;
   private final List<ProducerInput> inputs;
   private final BackupRepository repository = new BackupRepository(new MemoryStore());
   private final List<Backup> completeBackups = new ArrayList<>();
   private CompletableFuture<?> lastBackup = CompletableFuture.completedFuture(null);
 
-  Backups(SimulatedCluster cluster, List<ProducerInput> inputs) {
+  Backups(SimulatedCluster cluster, String jobName, List<ProducerInput> inputs) {
+    this.jobName = jobName;
     this.cluster = cluster;
     this.inputs = inputs;
   }
@@ -37,7 +39,7 @@ final class Backups {
               inputs.forEach(input -> coveredCounts.put(input, input.getAcknowledgedCount()));
               return cluster
                   .startBackupClient(repository)
-                  .backUpJob(ChannelTypesJob.NAME)
+                  .backUpJob(jobName)
                   .thenAccept(
                       result -> {
                         LOG.info(

@@ -16,6 +16,7 @@ import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.server.artifact.ArtifactLoader;
+import dev.gtflow.simulation.jobs.Deferrer;
 import dev.gtflow.simulator.Simulator;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,15 +1,12 @@
 package dev.gtflow.simulation;
 
 import dev.gtflow.control.ControlSettings;
-import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.runtime.checkpoint.CheckpointLimits;
 import dev.gtflow.runtime.sink.SinkSettings;
 import dev.gtflow.runtime.source.SourceSettings;
 import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.storage.StorageSettings;
 import java.time.Duration;
-import java.util.Map;
-import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /**
@@ -45,10 +42,6 @@ record ClusterShape(
   /** Returns the first, smallest choice of every size, without fusion. */
   static ClusterShape createSmallest(int machineCount) {
     return drawShape(() -> 0, machineCount);
-  }
-
-  static ClusterShape drawShape(RandomGenerator random) {
-    return drawShape(random, choose(random, 3, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7, 9));
   }
 
   static ClusterShape drawShape(RandomGenerator random, int machineCount) {
@@ -112,15 +105,31 @@ record ClusterShape(
         hasHotStandbys);
   }
 
-  DeployOptions createDeployOptions(RandomGenerator random) {
-    return createDeployOptions(random, Map.of());
-  }
-
-  DeployOptions createDeployOptions(RandomGenerator random, Map<String, Long> retentionMillis) {
-    Map<String, Integer> stageCounts =
-        Map.of("number", random.nextInt(1, 4), "pass", 1, "scatter", random.nextInt(1, 3));
-    return new DeployOptions(
-        Map.of(), Optional.of(partitionCount), stageCounts, isFusionEnabled, retentionMillis);
+  /** Returns this shape with buffers for {@code rateFactor} times the usual input. */
+  ClusterShape withCapacity(int rateFactor, long stateMemoryBytes) {
+    // A generated job has more channels, which divide the buffers, and ends with a burst of input.
+    int factor = rateFactor * rateFactor;
+    TaskSettings newTasks =
+        new TaskSettings(
+            tasks.sourceCheckpointInterval(),
+            tasks.downstreamCheckpointInterval(),
+            Math.max(tasks.retainedOutputBytes(), factor * (2L << 10)),
+            Math.max(tasks.creditBudgetBytes(), factor * (4L << 10)),
+            Math.max(tasks.reservedCreditBytes(), factor * 256),
+            tasks.wakeUpBytes(),
+            tasks.checkpointLimits(),
+            stateMemoryBytes);
+    return new ClusterShape(
+        machineCount,
+        workerCount,
+        partitionCount,
+        isFusionEnabled,
+        failureTimeout,
+        storage,
+        newTasks,
+        source,
+        sink,
+        hasHotStandbys);
   }
 
   private static int choose(RandomGenerator random, int... options) {

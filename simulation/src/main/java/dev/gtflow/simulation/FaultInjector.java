@@ -79,6 +79,7 @@ final class FaultInjector {
             ? cluster.findController().orElse(cluster.getNodes().get(0))
             : schedule.choose(cluster.getNodes());
     LOG.info("injecting {} at {}", fault, node);
+    simulator.recordFeature(fault.name());
     switch (fault) {
       case KILL, KILL_CONTROLLER -> processes.killProcess(node);
       case PAUSE -> processes.pauseProcess(node);

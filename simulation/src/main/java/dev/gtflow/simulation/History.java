@@ -10,10 +10,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
-/** What the clients of one run sent, had acknowledged and read. */
-final class History {
-  private record InputId(String key, long sequence) {}
+/** The history of a {@link ChannelTypesJob}, whose sinks must agree on every stamp. */
+final class History implements JobHistory {
+  private record InputId(String key, long sequence) {
+    static InputId parseLine(String line) {
+      String[] fields = line.split(",", -1);
+      return new InputId(fields[0], Long.parseLong(fields[1]));
+    }
+  }
 
   private final Map<String, Integer> sentCountByKey = new HashMap<>();
   private final Map<String, Integer> acknowledgedCountByKey = new TreeMap<>();
@@ -34,9 +40,28 @@ final class History {
     this.retentionClock = retentionClock;
   }
 
-  /** A flush does not wait for timers that are not yet due. */
-  boolean isCompleteAfterFlush(Sink sink) {
-    return sink != Sink.DEDUPLICATED || retentionClock.isEmpty();
+  @Override
+  public String getJobName() {
+    return ChannelTypesJob.NAME;
+  }
+
+  @Override
+  public List<String> listSinks() {
+    return Stream.of(Sink.values()).map(Sink::getName).toList();
+  }
+
+  @Override
+  public long countFlushedRecords(String sinkName) {
+    // A flush does not wait for timers that are not yet due.
+    return Sink.parseName(sinkName) == Sink.DEDUPLICATED && retentionClock.isPresent()
+        ? 0
+        : acknowledgedCountByKey.values().stream().mapToLong(count -> count).sum();
+  }
+
+  @Override
+  public SinkRead startRead(String sinkName) {
+    Sink sink = Sink.parseName(sinkName);
+    return sink == RetainedRead.SINK ? new RetainedRead(this) : batch -> recordRead(sink, batch);
   }
 
   Set<String> getKeys() {
@@ -51,34 +76,32 @@ final class History {
         .count();
   }
 
-  /** Returns whether {@code sink} may have deleted records by now. */
-  boolean hasExpiredRecords(Sink sink) {
-    return sink == RetainedRead.SINK
-        && getKeys().stream().anyMatch(key -> countExpiredRecords(key) > 0);
+  @Override
+  public void recordSend(String line) {
+    InputId input = InputId.parseLine(line);
+    sendNanosByKey.computeIfAbsent(input.key, unused -> new ArrayList<>()).add(getNowNanos());
+    sentCountByKey.merge(input.key, (int) input.sequence, Math::max);
   }
 
-  void recordSend(String key, int sequence) {
-    sendNanosByKey.computeIfAbsent(key, unused -> new ArrayList<>()).add(getNowNanos());
-    sentCountByKey.merge(key, sequence, Math::max);
-  }
-
-  void recordAcknowledgment(String key, int sequence) {
-    acknowledgedCountByKey.merge(key, sequence, Math::max);
+  @Override
+  public void recordAcknowledgment(String sourceName, String line) {
+    InputId input = InputId.parseLine(line);
+    acknowledgedCountByKey.merge(input.key, (int) input.sequence, Math::max);
   }
 
   List<StampedEvent> recordRead(Sink sink, SinkBatch batch) {
-    List<StampedEvent> events = batch.decode(StampedEvent.OUTPUT.codec());
+    List<StampedEvent> events = getSink(sink).addBatch(batch);
     events.forEach(event -> checkStamp(sink, event.withLedgerPosition(0)));
-    getSink(sink).addBatch(batch, events);
     return events;
   }
 
-  long getRecordCount(Sink sink) {
-    return getSink(sink).getRecordCount();
+  @Override
+  public long getRecordCount(String sinkName) {
+    return getSink(Sink.parseName(sinkName)).getRecordCount();
   }
 
-  /** Describes an acknowledged input that some sink lacks. */
-  Optional<String> findMissingOutput() {
+  @Override
+  public Optional<String> findMissingOutput() {
     for (Sink sink : Sink.values()) {
       for (Map.Entry<String, Integer> acknowledged : acknowledgedCountByKey.entrySet()) {
         int sequence = getSink(sink).findFirstMissingSequence(acknowledged.getKey());

@@ -74,14 +74,14 @@ final class HttpProducerClient {
     input.getLines(firstIndex, endIndex).forEach(body::writeBytes);
     EventLoop loop = connection.getLoop();
     CompletableFuture<Long> response =
-        addTimeout(loop, connection.watchRoutes(ChannelTypesJob.NAME).whenResolved())
+        addTimeout(loop, connection.watchRoutes(input.getJobName()).whenResolved())
             .thenCompose(
                 routes ->
                     addTimeout(
                         loop,
                         RelayClient.submitRecords(
                             routes,
-                            routes.getSource(ChannelTypesJob.SOURCE),
+                            routes.getSource(input.getSourceName()),
                             input.getProducerId(),
                             new NumberedRecords(firstIndex, endIndex - firstIndex, body.toBytes()),
                             firstIndex < inheritedLineCount)));

@@ -216,7 +216,7 @@ final class IdentityFaults {
             random.nextBoolean() ? 1 : 3, ControlSettings.DEFAULT_FAILURE_TIMEOUT);
     Workload other =
         new Workload(
-            simulator, shape, new Workload.Options(createHostPrefix(), /* isTimed= */ false));
+            simulator, shape, new Workload.Options(createHostPrefix(), ChannelTypesSpec.UNTIMED));
     other.awaitCommand();
     other.runFor(schedule.drawDuration().plusSeconds(1));
     return other;

@@ -5,7 +5,6 @@ import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ResumeToken;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
-import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -70,8 +69,8 @@ final class ProducerClient {
     AsyncProducer producer =
         new AsyncProducer(
             cluster.connect(process),
-            ChannelTypesJob.NAME,
-            ChannelTypesJob.SOURCE,
+            input.getJobName(),
+            input.getSourceName(),
             token.map(options::withResumeToken).orElse(options));
     sendLines(process, producer, token.map(saved -> (int) saved.recordCount()).orElse(0));
   }
@@ -99,8 +98,7 @@ final class ProducerClient {
       producer.append(input.getLines(sentCount, end));
     }
     if (!isCurrent && producer.hasCapacity()) {
-      // The history knows no such line, so a sink may never show it.
-      producer.append(List.of(Bytes.encodeUtf8("superseded,1,")));
+      producer.append(List.of(input.getForbiddenLine()));
     }
     if (isCurrent && producer.hasCapacity() && random.nextInt(4) == 0) {
       savedToken = Optional.of(producer.getResumeToken());

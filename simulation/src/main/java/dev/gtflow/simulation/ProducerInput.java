@@ -1,52 +1,52 @@
 package dev.gtflow.simulation;
 
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.simulation.jobs.LineGenerator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /** The lines of one producer id, and how many of them are acknowledged. */
 final class ProducerInput {
-  private static final int MIN_KEY_COUNT = 6;
   private static final int MAX_BACKLOG_RECORDS = 200;
 
-  private record Line(String key, int sequence, int paddingLength) {
-    Bytes encode() {
-      return Bytes.encodeUtf8(key + "," + sequence + "," + "x".repeat(paddingLength));
-    }
-  }
-
+  private final String sourceName;
   private final String producerId;
-  private final History history;
-  private final RandomGenerator random;
-  private final List<Line> lines = new ArrayList<>();
-  private final int[] lineCountByKey;
+  private final LineGenerator generator;
+  private final JobHistory history;
+  private final List<String> lines = new ArrayList<>();
   private int acknowledgedCount;
+
+  /** The lines that the history has as acknowledged. After a restore, those of the backup. */
+  private int coveredCount;
+
   private boolean isGenerating = true;
 
-  ProducerInput(String producerId, int partitionCount, History history, RandomGenerator random) {
-    lineCountByKey = new int[Math.max(MIN_KEY_COUNT, partitionCount)];
+  ProducerInput(String sourceName, String producerId, LineGenerator generator, JobHistory history) {
+    this.sourceName = sourceName;
     this.producerId = producerId;
+    this.generator = generator;
     this.history = history;
-    this.random = random;
   }
 
   /**
    * Returns the same lines for a restored job, which must already have the first {@code
-   * coveredCount}.
+   * backedUpCount}. The copy takes over the generator.
    */
-  ProducerInput copyLines(History restoredHistory, int coveredCount) {
-    ProducerInput copy =
-        new ProducerInput(producerId, lineCountByKey.length, restoredHistory, random);
-    System.arraycopy(lineCountByKey, 0, copy.lineCountByKey, 0, lineCountByKey.length);
-    copy.lines.addAll(lines);
-    lines.forEach(line -> restoredHistory.recordSend(line.key(), line.sequence()));
-    lines
-        .subList(0, coveredCount)
-        .forEach(line -> restoredHistory.recordAcknowledgment(line.key(), line.sequence()));
+  ProducerInput copyLines(JobHistory restoredHistory, int backedUpCount) {
+    suspendInput();
+    ProducerInput copy = new ProducerInput(sourceName, producerId, generator, restoredHistory);
+    copy.addLines(lines);
+    copy.coverLines(backedUpCount);
     return copy;
+  }
+
+  String getJobName() {
+    return history.getJobName();
+  }
+
+  String getSourceName() {
+    return sourceName;
   }
 
   String getProducerId() {
@@ -62,22 +62,29 @@ final class ProducerInput {
   }
 
   List<Bytes> getLines(int fromIndex, int toIndex) {
-    return lines.subList(fromIndex, toIndex).stream().map(Line::encode).toList();
+    return lines.subList(fromIndex, toIndex).stream().map(Bytes::encodeUtf8).toList();
+  }
+
+  /** Returns a line that the history does not know, so that a sink may never show it. */
+  Bytes getForbiddenLine() {
+    return Bytes.encodeUtf8(generator.getForbiddenLine());
   }
 
   /** Adds a few lines, or sometimes a burst, unless the backlog is full. */
   void generateLines() {
     if (isGenerating && lines.size() - acknowledgedCount < MAX_BACKLOG_RECORDS) {
-      random
-          .ints(random.nextInt(random.nextInt(10) == 0 ? 40 : 5), 0, lineCountByKey.length)
-          .forEach(this::generateLine);
+      addLines(generator.drawLines());
     }
   }
 
-  /** Ends the input with one more line for each key, so that every key must make progress. */
+  /** Ends the input with lines for which every task must make progress. */
   void finishInput() {
     isGenerating = false;
-    IntStream.range(0, lineCountByKey.length).forEach(this::generateLine);
+    addLines(generator.drawProgressLines());
+  }
+
+  void addAuditLines() {
+    addLines(generator.drawAuditLines());
   }
 
   void suspendInput() {
@@ -89,22 +96,26 @@ final class ProducerInput {
   }
 
   void recordAcknowledgments(long count) {
-    for (; acknowledgedCount < count; acknowledgedCount++) {
-      Line line = lines.get(acknowledgedCount);
-      history.recordAcknowledgment(line.key(), line.sequence());
-    }
+    acknowledgedCount = Math.max(acknowledgedCount, Math.toIntExact(count));
+    coverLines(acknowledgedCount);
   }
 
   Optional<String> findUnacknowledgedInput() {
     return acknowledgedCount == lines.size()
         ? Optional.empty()
-        : Optional.of(producerId + " has no acknowledgment for " + lines.get(acknowledgedCount));
+        : Optional.of(
+            "%s has no acknowledgment for line %d of %d"
+                .formatted(producerId, acknowledgedCount, lines.size()));
   }
 
-  private void generateLine(int keyIndex) {
-    int paddingLength = random.nextInt(50) == 0 ? random.nextInt(3000) : random.nextInt(20);
-    Line line = new Line(producerId + "-" + keyIndex, ++lineCountByKey[keyIndex], paddingLength);
-    lines.add(line);
-    history.recordSend(line.key(), line.sequence());
+  private void addLines(List<String> newLines) {
+    lines.addAll(newLines);
+    newLines.forEach(history::recordSend);
+  }
+
+  private void coverLines(int count) {
+    for (; coveredCount < count; coveredCount++) {
+      history.recordAcknowledgment(sourceName, lines.get(coveredCount));
+    }
   }
 }

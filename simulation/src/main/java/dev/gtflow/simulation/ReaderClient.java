@@ -1,5 +1,7 @@
 package dev.gtflow.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gtflow.client.AsyncReader;
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.ReaderOptions;
@@ -11,35 +13,50 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.ReadRequest;
+import dev.gtflow.simulation.JobHistory.SinkRead;
 import dev.gtflow.simulator.SimulatedProcess;
-import java.util.EnumMap;
-import java.util.EnumSet;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Follows every sink, from a succession of client processes that pass on their cursors. */
 final class ReaderClient {
+  private static final class SinkState {
+    final String name;
+    final SinkRead read;
+    Optional<Cursor> cursor = Optional.empty();
+    long recordCount;
+    boolean isAtEnd;
+
+    SinkState(String name, SinkRead read) {
+      this.name = name;
+      this.read = read;
+    }
+  }
+
   private final SimulatedCluster cluster;
-  private final History history;
-  private final Map<Sink, Cursor> cursors = new EnumMap<>(Sink.class);
-  private final Map<Sink, Long> recordCounts = new EnumMap<>(Sink.class);
-  private final Set<Sink> endedSinks = EnumSet.noneOf(Sink.class);
+  private final JobHistory history;
+  private final Map<String, SinkState> statesBySink = new LinkedHashMap<>();
   private final ReaderOptions options;
-  private final long minRecordCount;
-  private RetainedRead retainedRead;
+  private final Map<String, Long> minRecordCounts;
   private SimulatedProcess process;
 
-  /** Starts reading. A sink must not end before {@code minRecordCount} records. */
+  ReaderClient(SimulatedCluster cluster, JobHistory history, ReaderOptions options) {
+    this(cluster, history, options, Map.of());
+  }
+
+  /** Starts reading. A sink must not end before its entry in {@code minRecordCounts}. */
   ReaderClient(
-      SimulatedCluster cluster, History history, ReaderOptions options, long minRecordCount) {
-    this.minRecordCount = minRecordCount;
+      SimulatedCluster cluster,
+      JobHistory history,
+      ReaderOptions options,
+      Map<String, Long> minRecordCounts) {
+    this.minRecordCounts = minRecordCounts;
     this.cluster = cluster;
     this.history = history;
     this.options = options;
-    retainedRead = new RetainedRead(history);
+    history.listSinks().forEach(this::resetSink);
     startProcess();
   }
 
@@ -53,33 +70,35 @@ final class ReaderClient {
   }
 
   boolean isAtEnd() {
-    return endedSinks.size() == Sink.values().length;
+    return statesBySink.values().stream().allMatch(sink -> sink.isAtEnd);
   }
 
   /** Returns the number of records read, and of those that the retention may have deleted. */
-  long getRecordCount(Sink sink) {
-    return history.hasExpiredRecords(sink)
-        ? retainedRead.countCoveredRecords()
-        : recordCounts.getOrDefault(sink, 0L);
+  long getRecordCount(String sinkName) {
+    SinkState sink = requireNonNull(statesBySink.get(sinkName));
+    return sink.read.countCoveredRecords().orElse(sink.recordCount);
+  }
+
+  private void resetSink(String sinkName) {
+    statesBySink.put(sinkName, new SinkState(sinkName, history.startRead(sinkName)));
   }
 
   private void startProcess() {
     process = cluster.startClient(Permission.READ);
     ClusterConnection connection = cluster.connect(process);
-    for (Sink sink : Sink.values()) {
-      Cursor cursor = cursors.get(sink);
+    for (SinkState sink : statesBySink.values()) {
       readNext(
           connection.getLoop(),
           sink,
           new AsyncReader(
               connection,
-              ChannelTypesJob.NAME,
-              sink.getName(),
-              cursor == null ? options : options.withCursor(cursor)));
+              history.getJobName(),
+              sink.name,
+              sink.cursor.map(options::withCursor).orElse(options)));
     }
   }
 
-  private void readNext(EventLoop loop, Sink sink, AsyncReader reader) {
+  private void readNext(EventLoop loop, SinkState sink, AsyncReader reader) {
     CompletableFuture<Optional<SinkBatch>> result = reader.readNext();
     // A separate action, because a future would swallow a violation.
     Futures.onCompletion(
@@ -95,39 +114,35 @@ final class ReaderClient {
                 }));
   }
 
-  private boolean isOvertakenByRetention(Sink sink, Throwable failure) {
+  private boolean isOvertakenByRetention(SinkState sink, Throwable failure) {
     return !options.isFollowing()
-        && history.hasExpiredRecords(sink)
+        && sink.read.countCoveredRecords().isPresent()
         && RequestException.from(failure).getCode().equals(ReadRequest.CURSOR_TRIMMED);
   }
 
-  private void readAgain(Sink sink) {
-    cursors.remove(sink);
-    recordCounts.remove(sink);
-    retainedRead = new RetainedRead(history);
+  private void readAgain(SinkState sink) {
+    resetSink(sink.name);
     replaceProcess();
   }
 
   private void handleBatch(
-      EventLoop loop, Sink sink, AsyncReader reader, Optional<SinkBatch> batch) {
+      EventLoop loop, SinkState sink, AsyncReader reader, Optional<SinkBatch> batch) {
     if (batch.isEmpty()) {
-      if (getRecordCount(sink) < minRecordCount && history.isCompleteAfterFlush(sink)) {
+      long minRecordCount = minRecordCounts.getOrDefault(sink.name, 0L);
+      if (getRecordCount(sink.name) < minRecordCount) {
         throw new Violation(
             "%s ends after %d of %d flushed records"
-                .formatted(sink, getRecordCount(sink), minRecordCount));
+                .formatted(sink.name, getRecordCount(sink.name), minRecordCount));
       }
-      endedSinks.add(sink);
+      sink.isAtEnd = true;
       return;
     }
-    List<StampedEvent> events = history.recordRead(sink, batch.get());
-    if (sink == RetainedRead.SINK) {
-      events.forEach(retainedRead::checkEvent);
+    sink.read.addBatch(batch.get());
+    sink.recordCount += batch.get().recordCount();
+    if (sink.recordCount > history.getRecordCount(sink.name)) {
+      throw new Violation("a reader of " + sink.name + " received a record twice");
     }
-    if (recordCounts.merge(sink, (long) batch.get().recordCount(), Long::sum)
-        > history.getRecordCount(sink)) {
-      throw new Violation("a reader of " + sink + " received a record twice");
-    }
-    cursors.put(sink, reader.getCursor());
+    sink.cursor = Optional.of(reader.getCursor());
     readNext(loop, sink, reader);
   }
 }

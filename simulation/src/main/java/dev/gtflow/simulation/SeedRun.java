@@ -3,9 +3,9 @@ package dev.gtflow.simulation;
 import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -34,61 +34,52 @@ final class SeedRun {
           Fault.CODE_CHANGE);
 
   /** The size of a run that kept every promise. */
-  record Result(int faultCount, long recordCount, long traceHash) {}
+  record Result(int faultCount, long recordCount, Set<String> features, long traceHash) {}
 
   private final Simulator simulator;
   private final RandomGenerator random;
+  private final RunPlan plan;
+  private final JobSpec job;
   private final List<Fault> faults;
   private final Workload workload;
   private final FaultInjector injector;
   private final FaultSchedule schedule;
 
-  private SeedRun(Simulator simulator, List<Fault> requiredFaults) {
+  private SeedRun(Simulator simulator, RunPlan.Filter filter) {
     this.simulator = simulator;
     random = simulator.createRandom();
-    faults = drawFaults(random, requiredFaults);
-    ClusterShape shape =
-        faults.contains(Fault.RESIZE)
-            ? ClusterShape.drawShape(random, random.nextInt(1, 7))
-            : ClusterShape.drawShape(random);
-    if (random.nextBoolean()) {
-      shape = shape.withStorage(shape.storage().withIndexedShardCount(random.nextInt(4)));
-    }
-    LOG.info("{} with {}", shape, faults);
-    workload = new Workload(simulator, shape, new Workload.Options("", isTimed(faults)));
+    plan = RunPlan.drawPlan(random, filter);
+    faults = plan.faults();
+    job = plan.createJobSpec(random);
+    LOG.info("{} runs {}", plan, job);
+    simulator.setMaxDiskReadDelay(plan.maxReadDelay());
+    recordDrawnFeatures();
+    workload = new Workload(simulator, plan.shape(), new Workload.Options("", job));
     injector = new FaultInjector(simulator, workload);
     schedule = injector.getSchedule();
   }
 
   /** Runs a new simulator to the end, or throws an {@link AssertionError}. */
   static Result runSimulation(Simulator simulator) {
-    return runSimulation(simulator, List.of());
+    return runSimulation(simulator, RunPlan.Filter.NONE);
   }
 
-  /**
-   * Like {@link #runSimulation(Simulator)}, with one of {@code requiredFaults} enabled for sure.
-   */
-  static Result runSimulation(Simulator simulator, List<Fault> requiredFaults) {
-    return new SeedRun(simulator, requiredFaults).runToEnd();
+  static Result runSimulation(Simulator simulator, RunPlan.Filter filter) {
+    return new SeedRun(simulator, filter).runToEnd();
   }
 
-  private static List<Fault> drawFaults(RandomGenerator random, List<Fault> requiredFaults) {
-    List<Fault> candidates = List.of(Fault.values());
-    List<Fault> faults = new ArrayList<>();
-    for (int index = random.nextInt(2, 10); index > 0; index--) {
-      List<Fault> options =
-          index % 3 == 1 && !requiredFaults.isEmpty() ? requiredFaults : candidates;
-      faults.add(options.get(random.nextInt(options.size())));
+  private void recordDrawnFeatures() {
+    simulator.recordFeature(plan.jobKind().name());
+    recordFeatureIf(plan.keys().getRateFactor() > 1, Feature.MANY_KEYS);
+    recordFeatureIf(
+        plan.shape().machineCount() >= RunPlan.MIN_WIDE_MACHINE_COUNT, Feature.WIDE_STRIPE);
+    recordFeatureIf(!plan.maxReadDelay().isZero(), Feature.DISK_READ_LATENCY);
+  }
+
+  private void recordFeatureIf(boolean isReached, Feature feature) {
+    if (isReached) {
+      simulator.recordFeature(feature.name());
     }
-    if (isTimed(faults)) {
-      // Steps may reach a majority of the clocks, which rightly changes the cluster's time.
-      faults.removeIf(Fault.CLOCK_STEP::equals);
-    }
-    return faults;
-  }
-
-  private static boolean isTimed(List<Fault> faults) {
-    return faults.contains(Fault.WRONG_CLOCK) || faults.contains(Fault.RETENTION);
   }
 
   private Result runToEnd() {
@@ -105,6 +96,7 @@ final class SeedRun {
     workload.finishInput(FaultSchedule.PROGRESS_TIMEOUT);
     workload.getAdministrator().repeatAbandonedChange();
     workload.awaitCommand();
+    workload.auditState();
     long recordCount = workload.verifyStoredOutput();
     if (faults.contains(Fault.CLUSTER_RESTORE)) {
       new ClusterRestore(schedule.getSimulator(), schedule.getWorkload())
@@ -112,11 +104,11 @@ final class SeedRun {
     } else if (faults.contains(Fault.BACKUP)) {
       workload.awaitOperation("the last backup", workload.getBackups().startBackup());
       // The checks of a new reader expect every record, also the expired ones.
-      if (!isTimed(faults)) {
+      if (!plan.hasRetention()) {
         restoreBackup(schedule.choose(workload.getBackups().getCompleteBackups()));
       }
     }
-    return new Result(faultCount, recordCount, simulator.getTraceHash());
+    return new Result(faultCount, recordCount, simulator.getFeatures(), simulator.getTraceHash());
   }
 
   private int injectFaults(FaultInjector target, List<Fault> kinds) {
@@ -141,14 +133,16 @@ final class SeedRun {
         new Workload(
             simulator,
             workload.getCluster().getShape().withMachineCount(random.nextInt(1, 6)),
-            new Workload.Options("restored-", /* isTimed= */ false),
+            new Workload.Options("restored-", job),
             Optional.of(backup));
     FaultInjector restoredInjector = new FaultInjector(simulator, restored);
     injectFaults(restoredInjector, RESTORE_FAULTS);
     restoredInjector.getSchedule().leaveFailedMachines(Integer.MAX_VALUE);
     restored.awaitCommand();
     restored.finishInput(FaultSchedule.PROGRESS_TIMEOUT);
+    restored.auditState();
     restored.verifyStoredOutput();
+    simulator.recordFeature(Feature.BACKUP_RESTORE.name());
   }
 
   /** Leaves some machines failed, and destroys as many more as the status calls tolerated. */

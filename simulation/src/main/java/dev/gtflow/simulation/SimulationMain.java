@@ -5,6 +5,7 @@ import dev.gtflow.simulator.Simulator;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -24,33 +25,46 @@ public final class SimulationMain {
 
   private static final int MAX_FAILURE_COUNT = 20;
 
+  /** In an unfiltered batch of this size, every feature is expected about ten times or more. */
+  private static final int MIN_COVERING_SEED_COUNT = 1000;
+
   private SimulationMain() {}
 
   public static void main(String[] commandLine) throws InterruptedException {
-    boolean hasFaults = commandLine.length >= 2 && commandLine[0].equals("--faults");
-    List<Fault> faults =
-        hasFaults ? Stream.of(commandLine[1].split(",")).map(Fault::valueOf).toList() : List.of();
-    String[] arguments = Arrays.copyOfRange(commandLine, hasFaults ? 2 : 0, commandLine.length);
+    RunPlan.Filter filter = RunPlan.Filter.NONE;
+    String[] arguments = commandLine;
+    for (; arguments.length >= 2; arguments = Arrays.copyOfRange(arguments, 2, arguments.length)) {
+      Stream<String> names = Stream.of(arguments[1].split(","));
+      if (arguments[0].equals("--faults")) {
+        filter = new RunPlan.Filter(filter.jobKinds(), names.map(Fault::valueOf).toList());
+      } else if (arguments[0].equals("--jobs")) {
+        filter = new RunPlan.Filter(names.map(JobKind::valueOf).toList(), filter.faults());
+      } else {
+        break;
+      }
+    }
     if (arguments.length == 0 || arguments.length > 3) {
       System.err.println(
-          "usage: simulate [--faults FAULT,...] FIRST_SEED [SEED_COUNT [THREAD_COUNT]]");
+          "usage: simulate [--jobs JOB,...] [--faults FAULT,...]"
+              + " FIRST_SEED [SEED_COUNT [THREAD_COUNT]]");
+      System.err.println("jobs: " + List.of(JobKind.values()));
       System.err.println("faults: " + List.of(Fault.values()));
       System.exit(2);
     }
     long firstSeed = Long.parseLong(arguments[0]);
     if (arguments.length == 1) {
-      traceSeed(firstSeed, faults);
+      traceSeed(firstSeed, filter);
       return;
     }
     int threadCount =
         arguments.length == 3
             ? Integer.parseInt(arguments[2])
             : Runtime.getRuntime().availableProcessors();
-    System.exit(runSeeds(firstSeed, Long.parseLong(arguments[1]), threadCount, faults) ? 0 : 1);
+    System.exit(runSeeds(firstSeed, Long.parseLong(arguments[1]), threadCount, filter) ? 0 : 1);
   }
 
   private static boolean runSeeds(
-      long firstSeed, long seedCount, int threadCount, List<Fault> faults)
+      long firstSeed, long seedCount, int threadCount, RunPlan.Filter filter)
       throws InterruptedException {
     System.setProperty(LOG_PROPERTY_PREFIX + "defaultLogLevel", "off");
     Queue<SeedRun.Result> results = new ConcurrentLinkedQueue<>();
@@ -66,7 +80,7 @@ public final class SimulationMain {
                     () -> {
                       try {
                         if (failureCount.get() < MAX_FAILURE_COUNT) {
-                          results.add(SeedRun.runSimulation(new Simulator(seed), faults));
+                          results.add(SeedRun.runSimulation(new Simulator(seed), filter));
                         }
                       } catch (AssertionError | RuntimeException e) {
                         failureCount.incrementAndGet();
@@ -78,10 +92,20 @@ public final class SimulationMain {
                     }));
     executor.shutdown();
     executor.awaitTermination(Long.MAX_VALUE, TimeUnit.NANOSECONDS);
-    return results.size() == seedCount;
+    boolean mustCoverAll =
+        seedCount >= MIN_COVERING_SEED_COUNT && filter.equals(RunPlan.Filter.NONE);
+    return results.size() == seedCount
+        && (!mustCoverAll || countFeatures(results).listUnreached().isEmpty());
+  }
+
+  private static FeatureCounts countFeatures(Collection<SeedRun.Result> results) {
+    return new FeatureCounts(results.stream().map(SeedRun.Result::features).toList());
   }
 
   private static void printSummary(List<SeedRun.Result> results, int failureCount) {
+    FeatureCounts features = countFeatures(results);
+    System.out.println("passing runs that reached each feature: " + features);
+    System.out.println("never reached: " + features.listUnreached());
     System.out.printf(
         "%d faults and %d input records in the passing runs%n",
         results.stream().mapToLong(SeedRun.Result::faultCount).sum(),
@@ -89,7 +113,7 @@ public final class SimulationMain {
     System.out.printf("%d passed, %d failed%n", results.size(), failureCount);
   }
 
-  private static void traceSeed(long seed, List<Fault> faults) {
+  private static void traceSeed(long seed, RunPlan.Filter filter) {
     System.setProperty(LOG_PROPERTY_PREFIX + "showThreadName", "false");
     System.setProperty(LOG_PROPERTY_PREFIX + "showShortLogName", "true");
     Simulator simulator = new Simulator(seed);
@@ -107,6 +131,6 @@ public final class SimulationMain {
                     "%8.3f %s %s", (simulator.nowNanos() - startNanos) / 1e9, process, line));
           }
         });
-    System.out.println(SeedRun.runSimulation(simulator, faults));
+    System.out.println(SeedRun.runSimulation(simulator, filter));
   }
 }

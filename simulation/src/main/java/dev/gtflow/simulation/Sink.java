@@ -15,6 +15,10 @@ enum Sink {
   /** Behind unordered, at-least-once channels. */
   REORDERED;
 
+  static Sink parseName(String name) {
+    return valueOf(name.toUpperCase(Locale.ROOT));
+  }
+
   String getName() {
     return name().toLowerCase(Locale.ROOT);
   }

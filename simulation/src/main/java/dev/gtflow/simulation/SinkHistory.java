@@ -1,7 +1,6 @@
 package dev.gtflow.simulation;
 
 import dev.gtflow.client.SinkBatch;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -9,23 +8,21 @@ import java.util.Map;
 
 /** What readers have seen of one sink. Every record is checked when it is read. */
 final class SinkHistory {
-  private record Partition(int groupId, int index) {}
-
   private record Route(String key, String account) {}
 
   private final Sink sink;
-  private final Map<Partition, List<StampedEvent>> eventsByPartition = new HashMap<>();
+  private final SinkRecords<StampedEvent> records;
   private final Map<String, BitSet> sequencesByKey = new HashMap<>();
   private final Map<Route, Long> lastSequenceByRoute = new HashMap<>();
   private final Map<String, Long> lineCountByAccount = new HashMap<>();
-  private long recordCount;
 
   SinkHistory(Sink sink) {
     this.sink = sink;
+    records = new SinkRecords<>(sink.name(), StampedEvent.OUTPUT.codec(), this::checkNewEvent);
   }
 
   long getRecordCount() {
-    return recordCount;
+    return records.getRecords().size();
   }
 
   /** Returns the lowest sequence number of {@code key} that no reader has seen. */
@@ -33,26 +30,8 @@ final class SinkHistory {
     return getSequences(key).nextClearBit(1);
   }
 
-  void addBatch(SinkBatch batch, List<StampedEvent> events) {
-    List<StampedEvent> known =
-        eventsByPartition.computeIfAbsent(
-            new Partition(batch.groupId(), batch.partition()), partition -> new ArrayList<>());
-    if (batch.firstOffset() > known.size()) {
-      throw new Violation(
-          sink + " skipped from offset " + known.size() + " to " + batch.firstOffset());
-    }
-    int offset = (int) batch.firstOffset();
-    for (StampedEvent event : events) {
-      if (offset == known.size()) {
-        checkNewEvent(event);
-        known.add(event);
-        recordCount++;
-      } else if (!known.get(offset).equals(event)) {
-        throw new Violation(
-            sink + " changed at offset " + offset + " from " + known.get(offset) + " to " + event);
-      }
-      offset++;
-    }
+  List<StampedEvent> addBatch(SinkBatch batch) {
+    return records.addBatch(batch);
   }
 
   private void checkNewEvent(StampedEvent event) {

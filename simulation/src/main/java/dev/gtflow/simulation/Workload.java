@@ -1,13 +1,11 @@
 package dev.gtflow.simulation;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.admin.AdminClient;
-import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.net.Peer;
-import dev.gtflow.runtime.monitor.TaskState;
-import dev.gtflow.runtime.monitor.TaskStatus;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,8 +24,8 @@ final class Workload {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
   private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(60);
 
-  // Bounds are checked between invocations, so the output of one batch may exceed them.
-  private static final long BOUND_EXCESS_BYTES = 128 << 10;
+  /** An audit sends a line for each of thousands of keys, and may read all state from disk. */
+  private static final Duration AUDIT_TIMEOUT = Duration.ofMinutes(2);
 
   private static final int CHECKS_PER_METADATA_CHECK = 10;
   private static final int MAX_CHECKED_REPLICA_COUNT = 16;
@@ -36,14 +34,14 @@ final class Workload {
    * How a workload differs from the default.
    *
    * @param hostPrefix distinguishes the clusters of one simulator
-   * @param isTimed whether timers have delays and one sink has a retention
    */
-  record Options(String hostPrefix, boolean isTimed) {}
+  record Options(String hostPrefix, JobSpec job) {}
 
   private final Simulator simulator;
   private final SimulatedCluster cluster;
   private final Administrator administrator;
-  private final History history;
+  private final JobSpec job;
+  private final JobHistory history;
   private final Backups backups;
   private final MetadataAgreement agreement = new MetadataAgreement();
   private final List<ProducerClient> producers = new ArrayList<>();
@@ -56,7 +54,7 @@ final class Workload {
 
   /** Starts the cluster and the deployment. The clients attach once that has finished. */
   Workload(Simulator simulator, ClusterShape shape) {
-    this(simulator, shape, new Options("", /* isTimed= */ false));
+    this(simulator, shape, new Options("", ChannelTypesSpec.UNTIMED));
   }
 
   Workload(Simulator simulator, ClusterShape shape, Options options) {
@@ -69,20 +67,15 @@ final class Workload {
   Workload(
       Simulator simulator, ClusterShape shape, Options options, Optional<Backups.Backup> backup) {
     this.simulator = simulator;
+    job = options.job();
     cluster =
         new SimulatedCluster(
             simulator,
             shape,
-            ChannelTypesJob.createLoader(simulator, options.isTimed(), this::chargeRecordCost),
+            job.createLoader(simulator, this::chargeRecordCost),
             options.hostPrefix());
-    history = new History(options.isTimed() ? Optional.of(simulator::nowNanos) : Optional.empty());
-    administrator =
-        new Administrator(
-            cluster,
-            simulator.createRandom(),
-            options.isTimed()
-                ? Map.of(RetainedRead.SINK.getName(), RetainedRead.RETENTION.toMillis())
-                : Map.of());
+    history = job.createHistory(simulator);
+    administrator = new Administrator(cluster, simulator.createRandom(), job);
     // A bootstrap voter that has never started is indistinguishable from one that lost its disk.
     long deadlineNanos = simulator.nowNanos() + OPERATION_TIMEOUT.toNanos();
     while (!cluster.isRepaired()) {
@@ -92,7 +85,7 @@ final class Workload {
       simulator.runFor(CHECK_INTERVAL);
     }
     cluster.recordClusterId();
-    backups = new Backups(cluster, inputs);
+    backups = new Backups(cluster, job.getJobName(), inputs);
     if (backup.isPresent()) {
       administrator.restoreJob(backup.get());
       backup
@@ -102,10 +95,7 @@ final class Workload {
       return;
     }
     administrator.deployJob();
-    for (String producerId : List.of("http", "p0", "p1")) {
-      inputs.add(
-          new ProducerInput(producerId, shape.partitionCount(), history, simulator.createRandom()));
-    }
+    inputs.addAll(job.createInputs(simulator, shape, history));
   }
 
   SimulatedCluster getCluster() {
@@ -137,7 +127,7 @@ final class Workload {
   }
 
   long getRecordCount(Sink sink) {
-    return history.getRecordCount(sink);
+    return history.getRecordCount(sink.getName());
   }
 
   void replaceProducer(RandomGenerator random) {
@@ -161,8 +151,7 @@ final class Workload {
   void runFor(Duration duration) {
     for (long nanos = duration.toNanos(); nanos > 0; nanos -= CHECK_INTERVAL.toNanos()) {
       simulator.runFor(Duration.ofNanos(Math.min(nanos, CHECK_INTERVAL.toNanos())));
-      checkTasks();
-      cluster.getNodes().forEach(Workload::checkMemoryBudget);
+      cluster.getNodes().forEach(node -> NodeInvariants.checkNode(node, cluster.getShape()));
       if (checkCount++ % CHECKS_PER_METADATA_CHECK == 0) {
         cluster.getNodes().stream()
             .limit(MAX_CHECKED_REPLICA_COUNT)
@@ -203,9 +192,10 @@ final class Workload {
 
   /** Starts a flush and then a new reader, which must get all input acknowledged by now. */
   void flushAndRead() {
-    long acknowledgedCount = inputs.stream().mapToLong(ProducerInput::getAcknowledgedCount).sum();
+    Map<String, Long> minRecordCounts =
+        history.listSinks().stream().collect(toMap(sink -> sink, history::countFlushedRecords));
     Runnable startReader =
-        () -> new ReaderClient(cluster, history, ReaderOptions.TO_END, acknowledgedCount);
+        () -> new ReaderClient(cluster, history, ReaderOptions.TO_END, minRecordCounts);
     administrator.flushJob(
         OPERATION_TIMEOUT.multipliedBy(3), () -> simulator.schedule(0, startReader));
   }
@@ -230,7 +220,7 @@ final class Workload {
     inputs.forEach(ProducerInput::resumeInput);
   }
 
-  /** Requires all input, and one new line for each key, to reach every sink's reader in time. */
+  /** Requires all input, and new lines for every task, to reach every sink's reader in time. */
   void finishInput(Duration timeout) {
     finishInput(timeout, administrator::findUnfinishedCommand);
   }
@@ -238,6 +228,18 @@ final class Workload {
   /** Waits for {@code otherObstacle} to clear, instead of for the running command. */
   void finishInput(Duration timeout, Supplier<Optional<String>> otherObstacle) {
     inputs.forEach(ProducerInput::finishInput);
+    awaitOutput(timeout, otherObstacle);
+  }
+
+  /** After {@link #finishInput}, requires output that depends on the state of every key. */
+  void auditState() {
+    inputs.forEach(ProducerInput::addAuditLines);
+    awaitOutput(AUDIT_TIMEOUT, Optional::empty);
+  }
+
+  /** Only output gets the time that idle timers take, since no acknowledgment waits for them. */
+  private void awaitOutput(Duration timeout, Supplier<Optional<String>> otherObstacle) {
+    long deadlineNanos = simulator.nowNanos() + timeout.plus(job.getIdleTimerDelay()).toNanos();
     waitUntilClear(
         () ->
             otherObstacle
@@ -246,18 +248,19 @@ final class Workload {
                     () ->
                         inputs.stream()
                             .flatMap(input -> input.findUnacknowledgedInput().stream())
-                            .findFirst())
-                .or(history::findMissingOutput),
+                            .findFirst()),
         timeout);
+    waitUntilClear(
+        history::findMissingOutput, Duration.ofNanos(deadlineNanos - simulator.nowNanos()));
   }
 
-  /** Reads every sink again from its start, and returns the record count of one sink. */
+  /** Reads every sink again from its start, and returns the number of input lines. */
   long verifyStoredOutput() {
     administrator.flushJob(OPERATION_TIMEOUT, () -> {});
     awaitCommand();
-    ReaderClient finalReader = new ReaderClient(cluster, history, ReaderOptions.TO_END, 0);
+    ReaderClient finalReader = new ReaderClient(cluster, history, ReaderOptions.TO_END);
     waitUntil("the final read", finalReader::isAtEnd, OPERATION_TIMEOUT);
-    for (Sink sink : Sink.values()) {
+    for (String sink : history.listSinks()) {
       if (finalReader.getRecordCount(sink) != history.getRecordCount(sink)) {
         throw new Violation(
             sink
@@ -268,7 +271,8 @@ final class Workload {
                 + " records that were read");
       }
     }
-    return history.getRecordCount(Sink.STAMPED);
+    waitUntilClear(history::findMissingOutput, Duration.ZERO);
+    return inputs.stream().mapToLong(ProducerInput::getLineCount).sum();
   }
 
   /** No event can end the slowdown within one long action, so each record checks the time. */
@@ -280,7 +284,7 @@ final class Workload {
 
   private void attachClients() {
     if (reader == null) {
-      reader = new ReaderClient(cluster, history, ReaderOptions.FOLLOW, 0);
+      reader = new ReaderClient(cluster, history, ReaderOptions.FOLLOW);
     }
     // Input that is sent again would hide what a backup lacks.
     if (history.findMissingOutput().isPresent()) {
@@ -290,29 +294,6 @@ final class Workload {
     httpProducer.startSending();
     for (ProducerInput input : inputs.subList(1, inputs.size())) {
       producers.add(new ProducerClient(cluster, input, simulator.createRandom(), Optional.empty()));
-    }
-  }
-
-  private static void checkMemoryBudget(SimulatedNode node) {
-    MemoryBudget budget = node.getProcess().getMemoryBudget();
-    long excessBytes = budget.getUsedBytes() - budget.getLimitBytes();
-    if (excessBytes > 0
-        && excessBytes > BOUND_EXCESS_BYTES * node.getNode().getTaskStatuses().size()) {
-      throw new Violation(node + " exceeds its memory budget by " + excessBytes + " bytes");
-    }
-  }
-
-  private void checkTasks() {
-    long maxRetainedBytes = cluster.getShape().tasks().retainedOutputBytes() + BOUND_EXCESS_BYTES;
-    for (SimulatedNode node : cluster.getNodes()) {
-      for (TaskStatus status :
-          node.getProcess().isAlive() ? node.getNode().getTaskStatuses() : List.<TaskStatus>of()) {
-        if (status.state() == TaskState.SUSPENDED
-            || status.retainedOutputBytes() > maxRetainedBytes) {
-          throw new Violation(
-              "a task of " + node + " is suspended or above its memory bound: " + status);
-        }
-      }
     }
   }
 }

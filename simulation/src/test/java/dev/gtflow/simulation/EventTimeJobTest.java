@@ -16,7 +16,10 @@ import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.EventTimeProgress;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.simulation.EventTimeJob.Line;
+import dev.gtflow.simulation.jobs.EventTimeInput;
+import dev.gtflow.simulation.jobs.EventTimeJob;
+import dev.gtflow.simulation.jobs.EventTimeJob.Line;
+import dev.gtflow.simulation.jobs.KeyDistribution;
 import dev.gtflow.simulator.Simulator;
 import dev.gtflow.testkit.JobTester;
 import java.time.Duration;
@@ -40,6 +43,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class EventTimeJobTest {
   private static final int ROUND_COUNT = 6;
   private static final long SEED_COUNT = Long.getLong("gtflow.generatedJobCount", 3);
+  private static final KeyDistribution DEVICES = new KeyDistribution(5);
   private static final Duration TIMEOUT = DeployedJob.TIMEOUT;
 
   static LongStream listClusterSeeds() {
@@ -53,10 +57,10 @@ class EventTimeJobTest {
   @ParameterizedTest
   @MethodSource("listTesterSeeds")
   void matchesTheBatchInTheTester(long seed) {
-    EventTimeJob job = new EventTimeJob(seed);
+    EventTimeJob job = new EventTimeJob(seed, 1);
     RandomGenerator random = new SplittableRandom(~seed);
-    EventTimeInput input = new EventTimeInput(random);
-    JobTester tester = new JobTester(job, Map.of(), seed);
+    EventTimeInput input = new EventTimeInput(random, DEVICES);
+    JobTester tester = new JobTester(job, job.createParameters(), seed);
     boolean isBackfill = random.nextBoolean();
     BiConsumer<String, List<String>> sender =
         (source, lines) -> tester.sendLines(source, lines.toArray(String[]::new));
@@ -70,7 +74,7 @@ class EventTimeJobTest {
     completeAndVerify(
         job, input, sender, tester::flush, sink -> tester.readSink(sink, EventTimeJob.ITEMS));
     assertThat(tester.readSink("stated-late", Line.class))
-        .containsExactlyInAnyOrderElementsOf(input.lateLines);
+        .containsExactlyInAnyOrderElementsOf(input.getLateLines("stated"));
     assertThat(tester.readSink("derived-late", Line.class)).isEmpty();
   }
 
@@ -79,14 +83,14 @@ class EventTimeJobTest {
   void matchesTheBatchThroughCrashesAndReconfigurations(long seed) {
     Simulator simulator = new Simulator(seed);
     RandomGenerator random = simulator.createRandom();
-    EventTimeJob job = new EventTimeJob(random.nextLong());
-    EventTimeInput input = new EventTimeInput(random);
+    EventTimeJob job = new EventTimeJob(random.nextLong(), 1);
+    EventTimeInput input = new EventTimeInput(random, DEVICES);
     DeployedJob deployment =
         new DeployedJob(
             simulator,
             job,
             new DeployOptions(
-                Map.of(),
+                job.createParameters(),
                 Optional.of(random.nextInt(1, 4)),
                 Map.of(),
                 random.nextInt(4) > 0,
@@ -113,7 +117,7 @@ class EventTimeJobTest {
     completeAndVerify(
         job, input, sender, flush, sink -> deployment.readSink(sink, EventTimeJob.ITEMS));
     assertThat(deployment.readSink("stated-late", Codecs.ofRecord(Line.class)))
-        .containsExactlyInAnyOrderElementsOf(input.lateLines);
+        .containsExactlyInAnyOrderElementsOf(input.getLateLines("stated"));
   }
 
   @Test
@@ -182,10 +186,25 @@ class EventTimeJobTest {
       Function<String, List<EventTimeJob.Item>> sinkReader) {
     EventTimeJob.SOURCES.forEach(source -> sender.accept(source, input.completeSource(source)));
     flush.run();
-    job.verifySinks(input.acceptedBySource, input.getCompleteMillis(), sinkReader);
+    verifySinks(job, input, input.getCompleteMillis(), sinkReader);
     EventTimeJob.SOURCES.forEach(source -> sender.accept(source, EventTimeInput.listFinalMarks()));
     flush.run();
-    job.verifySinks(input.acceptedBySource, Long.MAX_VALUE, sinkReader);
+    verifySinks(job, input, Long.MAX_VALUE, sinkReader);
+  }
+
+  /** Requires every result before {@code completeMillis}, and nothing that the batch lacks. */
+  private static void verifySinks(
+      EventTimeJob job,
+      EventTimeInput input,
+      long completeMillis,
+      Function<String, List<EventTimeJob.Item>> sinkReader) {
+    job.computeResults(input.getAcceptedLines())
+        .forEach(
+            (sink, expected) -> {
+              List<EventTimeJob.Item> items = sinkReader.apply(sink);
+              assertThat(expected.findWrongResult(items)).isEmpty();
+              assertThat(expected.findMissingResult(items, completeMillis)).isEmpty();
+            });
   }
 
   private static void disturbJob(

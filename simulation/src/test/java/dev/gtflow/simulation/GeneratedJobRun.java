@@ -15,7 +15,9 @@ import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.simulation.GeneratedOperators.Item;
+import dev.gtflow.simulation.jobs.GeneratedJob;
+import dev.gtflow.simulation.jobs.Item;
+import dev.gtflow.simulation.jobs.KeyModel;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs a {@link GeneratedJob} through random commands and crashes, and checks every sink. */
@@ -62,7 +65,7 @@ final class GeneratedJobRun {
   GeneratedJobRun(long seed) {
     simulator = new Simulator(seed);
     random = simulator.createRandom();
-    job = new GeneratedJob(random.nextLong());
+    job = new GeneratedJob(random.nextLong(), () -> {});
     ClusterShape shape = ClusterShape.drawShape(random, 3);
     Map<String, String> parameters = drawVariants();
     DeployOptions options =
@@ -115,7 +118,7 @@ final class GeneratedJobRun {
       for (int lineCount = random.nextInt(1, 40); lineCount > 0; lineCount--) {
         String key = choose(KEYS);
         List<Item> items = inputByKey.computeIfAbsent(key, unused -> new ArrayList<>());
-        Item item = new Item(key, items.size() + 1, random.nextInt());
+        Item item = new Item(key, items.size() + 1, random.nextInt(), /* isAudit= */ false);
         items.add(item);
         lines.add(Bytes.encodeUtf8(item.toString()));
       }
@@ -213,25 +216,12 @@ final class GeneratedJobRun {
         "upgrade " + parameters, tolerateIncompatibility(deployment.startUpgrade(parameters)));
   }
 
-  /** Only a filter can be removed again, because it has no stored data. */
   private Map<String, String> drawVariants() {
-    Map<String, String> parameters = new TreeMap<>();
-    for (int count = random.nextInt(1, 4); count > 0; count--) {
-      GeneratedJob.Variant variant = choose(List.of(GeneratedJob.Variant.values()));
-      parameters.put(
-          variant.getParameterName(random.nextInt(GeneratedJob.STEP_COUNT)),
-          Boolean.toString(variant != GeneratedJob.Variant.FILTER || random.nextBoolean()));
-    }
-    return parameters;
+    return GeneratedJob.drawParameters(List.of(GeneratedJob.Variant.values()), random);
   }
 
   private Map<String, Integer> drawPartitionCounts(JobGraph graph) {
-    Map<String, Integer> counts = new TreeMap<>();
-    int partitionCount = random.nextInt(1, 4);
-    for (int count = random.nextInt(4); count > 0; count--) {
-      counts.put(choose(graph.stages()).name(), partitionCount);
-    }
-    return counts;
+    return GeneratedJobSpec.drawStageCounts(graph.stages(), random);
   }
 
   private CompletableFuture<Void> tolerateIncompatibility(CompletableFuture<Void> upgrade) {
@@ -260,20 +250,20 @@ final class GeneratedJobRun {
   }
 
   private void verifySink(String sinkName) {
-    GeneratedJob.SinkModel sink = job.findSinkModel(sinkName).orElse(null);
+    GeneratedJob.SinkModel sink = job.getSinkModels().get(sinkName);
     if (sink == null) {
       assertThat(deployment.readSink(sinkName, DeadLetter.OUTPUT.codec())).as(sinkName).isEmpty();
       return;
     }
     Map<String, List<Item>> outputByKey =
-        deployment.readSink(sinkName, GeneratedOperators.ITEMS.codec()).stream()
+        deployment.readSink(sinkName, Item.OUTPUT.codec()).stream()
             .collect(Collectors.groupingBy(Item::key));
     assertThat(outputByKey.keySet()).as(sinkName).isSubsetOf(inputByKey.keySet());
     inputByKey.forEach(
         (key, input) -> {
           List<Item> output = outputByKey.getOrDefault(key, List.of());
           List<Item> actual = sink.isExactlyOnce() ? output : output.stream().distinct().toList();
-          List<Item> expected = sink.model().apply(input);
+          List<Item> expected = computeOutput(sink, input);
           int optionalCount = earlierLineCounts.getOrDefault(new SinkKey(sinkName, key), 0);
           expected =
               expected.subList(
@@ -285,6 +275,17 @@ final class GeneratedJobRun {
             assertThat(actual).as(sinkName).containsExactlyInAnyOrderElementsOf(expected);
           }
         });
+  }
+
+  private List<Item> computeOutput(GeneratedJob.SinkModel sink, List<Item> input) {
+    KeyModel model = job.createKeyModel();
+    input.forEach(model::addInput);
+    return sink.stepIndexes().stream()
+        .flatMap(
+            step ->
+                IntStream.rangeClosed(1, input.size())
+                    .mapToObj(sequence -> model.getOutput(step, sequence)))
+        .toList();
   }
 
   private <T> T choose(List<T> options) {

@@ -24,7 +24,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -145,7 +144,8 @@ class IdentityScenarioTest {
     mountDisk(0, simulator.createDisk());
     simulator.runFor(Duration.ofSeconds(3));
     ClusterView view = first.getView();
-    Administrator administrator = new Administrator(cluster, simulator.createRandom(), Map.of());
+    Administrator administrator =
+        new Administrator(cluster, simulator.createRandom(), ChannelTypesSpec.UNTIMED);
     administrator.deployJob();
     simulator.runFor(Duration.ofSeconds(8));
     assertThat(view.getJobs()).hasSize(1);

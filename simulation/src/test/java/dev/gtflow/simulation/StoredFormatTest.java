@@ -54,9 +54,9 @@ class StoredFormatTest {
 
   private final History history = new History();
   private final ProducerInput directInput =
-      new ProducerInput("direct", 1, history, new SplittableRandom(1));
+      ChannelTypesSpec.createInput("direct", 1, history, new SplittableRandom(1));
   private final ProducerInput httpInput =
-      new ProducerInput("http", 1, history, new SplittableRandom(2));
+      ChannelTypesSpec.createInput("http", 1, history, new SplittableRandom(2));
   private final List<ProducerInput> inputs = List.of(directInput, httpInput);
   private final Properties clients = new Properties();
   private Simulator simulator;
@@ -105,7 +105,7 @@ class StoredFormatTest {
 
   private void assertExactContinuation() {
     inputs.forEach(this::regenerateInput);
-    new ReaderClient(cluster, history, ReaderOptions.FOLLOW, 0);
+    new ReaderClient(cluster, history, ReaderOptions.FOLLOW);
     // Before any producer can send it again.
     awaitAcknowledgedOutput();
 
@@ -236,7 +236,8 @@ class StoredFormatTest {
   private void runWorkload() {
     startCluster(1);
     AdminClient admin = cluster.startAdminClient();
-    DeployOptions options = cluster.getShape().createDeployOptions(simulator.createRandom());
+    DeployOptions options =
+        ChannelTypesSpec.UNTIMED.drawDeployOptions(cluster.getShape(), simulator.createRandom());
     simulator.await(
         admin.deployJob(ChannelTypesJob.NAME, Bytes.encodeUtf8("jar"), options), TIMEOUT);
     ProducerClient producer = startProducers(Optional.empty());

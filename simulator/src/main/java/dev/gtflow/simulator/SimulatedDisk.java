@@ -306,6 +306,10 @@ public final class SimulatedDisk implements Disk {
       if (failsRead.test(path) || !content.isReadable((int) position, target.remaining())) {
         throw new IOException("Input/output error");
       }
+      long maxDelayNanos = simulator.getMaxDiskReadDelay().toNanos();
+      if (maxDelayNanos > 0 && SimulatedProcess.findRunning().isPresent()) {
+        simulator.chargeTime(random.nextLong(maxDelayNanos));
+      }
       content.read((int) position, target);
     }
 

@@ -51,6 +51,10 @@ public final class SimulatedProcess implements Environment {
     return Optional.ofNullable(RUNNING.get());
   }
 
+  public Simulator getSimulator() {
+    return simulator;
+  }
+
   @Override
   public EventLoop getMainLoop() {
     return mainLoop;

@@ -3,8 +3,11 @@ package dev.gtflow.simulator;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -29,6 +32,8 @@ public final class Simulator {
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final SplittableRandom random;
   private final SimulatedNetwork network;
+  private final Set<String> features = new TreeSet<>();
+  private Duration maxDiskReadDelay = Duration.ZERO;
   private long nowNanos = Duration.ofHours(1).toNanos();
   private long chargedNanos;
   private long eventCount;
@@ -49,6 +54,15 @@ public final class Simulator {
 
   public SimulatedDisk createDisk() {
     return new SimulatedDisk(this, random.split());
+  }
+
+  /** Makes each read of a process, from any disk, take a random time up to {@code delay}. */
+  public void setMaxDiskReadDelay(Duration delay) {
+    maxDiskReadDelay = delay;
+  }
+
+  Duration getMaxDiskReadDelay() {
+    return maxDiskReadDelay;
   }
 
   /** Starts a node process. To restart one, pass the same address and disk again. */
@@ -123,6 +137,15 @@ public final class Simulator {
       throw new AssertionError("the future did not complete within " + timeout);
     }
     return future.join();
+  }
+
+  /** Notes that this run has reached the feature {@code name}, for the coverage of a batch. */
+  public void recordFeature(String name) {
+    features.add(name);
+  }
+
+  public Set<String> getFeatures() {
+    return Collections.unmodifiableSet(features);
   }
 
   /** Returns a digest of all event times so far, to verify that a seed replays. */

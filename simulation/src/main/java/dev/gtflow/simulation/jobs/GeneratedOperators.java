@@ -1,4 +1,4 @@
-package dev.gtflow.simulation;
+package dev.gtflow.simulation.jobs;
 
 import static java.util.Objects.requireNonNull;
 
@@ -14,30 +14,9 @@ import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
 
-/** The records and the custom operators of a {@link GeneratedJob}. */
+/** The custom operators of a {@link GeneratedJob}. */
 final class GeneratedOperators {
-  /** A key's sequence starts at 1. The digest depends on every stage that the item has passed. */
-  record Item(String key, long sequence, long digest) {
-    static Item parseLine(String line) {
-      String[] fields = line.split(",", -1);
-      return new Item(fields[0], Long.parseLong(fields[1]), Long.parseLong(fields[2]));
-    }
-
-    Item mixDigest(long value) {
-      return new Item(key, sequence, 31 * digest + value);
-    }
-
-    Item add(Item other) {
-      return new Item(key, Math.max(sequence, other.sequence), digest + other.digest);
-    }
-
-    @Override
-    public String toString() {
-      return key + "," + sequence + "," + digest;
-    }
-  }
-
-  static final Output<Item> ITEMS = Output.of("items", Item.class);
+  static final Output<Item> ITEMS = Item.OUTPUT;
   static final Output<Item> SIDE_ITEMS = new Output<>("side-items", ITEMS.codec());
 
   private static final int HISTORY_LENGTH = 4;
@@ -87,11 +66,24 @@ final class GeneratedOperators {
       long[] sum = {row.get(Field.SUM) + value.getOrDefault(0L)};
       list.forEach(element -> sum[0] += element.digest());
       map.forEach((sequence, digest) -> sum[0] += digest);
-      output.emit(new Item(item.key(), item.sequence(), sum[0]));
-      if (item.sequence() < 0) {
-        throw new IllegalArgumentException("the sequence is negative");
-      }
+      output.emit(item.withDigest(sum[0]));
+      requirePositiveSequence(item);
     };
+  }
+
+  /** Runs a {@link StateProgram} for each item. A negative sequence throws after it. */
+  static OneInputOperator<Item> createProgramRunner(
+      KeyedContext<String> context, boolean isReordered) {
+    KeyStates states = KeyStates.requestStates(context, isReordered);
+    Emitter<Item> output = context.getEmitter(ITEMS);
+    return item -> {
+      output.emit(runProgram(states, item));
+      requirePositiveSequence(item);
+    };
+  }
+
+  static Item runProgram(KeyStates states, Item item) {
+    return item.withDigest(StateProgram.runProgram(states, item.digest(), item.isAudit()));
   }
 
   /** Mixes the digests of the items that have the same index in both inputs. */
@@ -120,6 +112,12 @@ final class GeneratedOperators {
       if (!first.isEmpty() && !second.isEmpty()) {
         output.emit(removeFirst(first).mixDigest(removeFirst(second).digest()));
       }
+    }
+  }
+
+  private static void requirePositiveSequence(Item item) {
+    if (item.sequence() < 0) {
+      throw new IllegalArgumentException("the sequence is negative");
     }
   }
 

@@ -1,4 +1,4 @@
-package dev.gtflow.simulation;
+package dev.gtflow.simulation.jobs;
 
 import static java.util.Objects.requireNonNull;
 
@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
  * Queues each record, and emits it only after a timer and then a resumption. Losing either stalls
  * its key.
  */
-final class Deferrer<T> implements OneInputOperator<T> {
+public final class Deferrer<T> implements OneInputOperator<T> {
   private static final long DELAY_MILLIS = 100;
   private static final long MAX_CLOCK_ERROR_MILLIS = 10_000;
 
@@ -28,7 +28,8 @@ final class Deferrer<T> implements OneInputOperator<T> {
   }
 
   /** Without {@code trueClock}, timers are always due, so that no clock step can postpone them. */
-  Deferrer(KeyedContext<String> context, Output<T> output, Optional<LongSupplier> trueClock) {
+  public Deferrer(
+      KeyedContext<String> context, Output<T> output, Optional<LongSupplier> trueClock) {
     this.trueClock = trueClock;
     this.context = context;
     queue = context.getListState("queue", output.codec());

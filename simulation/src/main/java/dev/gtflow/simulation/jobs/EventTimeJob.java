@@ -1,6 +1,4 @@
-package dev.gtflow.simulation;
-
-import static org.assertj.core.api.Assertions.assertThat;
+package dev.gtflow.simulation.jobs;
 
 import dev.gtflow.api.Completeness;
 import dev.gtflow.api.EventFlow;
@@ -16,6 +14,7 @@ import dev.gtflow.api.format.RecordFormat;
 import dev.gtflow.api.library.EventWindows;
 import dev.gtflow.api.library.Window;
 import dev.gtflow.api.library.WindowAggregate;
+import dev.gtflow.api.operator.DeadLetter;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -26,28 +25,59 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** A random graph of event-time operators, with a batch computation of each one's output. */
-final class EventTimeJob implements Job {
-  record Line(String gateway, String device, Instant time, long value) {}
+public final class EventTimeJob implements Job {
+  public record Line(String gateway, String device, Instant time, long value) {}
 
-  record Item(String key, long value) {}
+  public record Item(String key, long value) {}
+
+  /** The added field is last and always empty, so the order of the encodings stays the same. */
+  record ExtendedItem(String key, long value, Optional<Long> note) {}
 
   record TimedItem(long timeMillis, Item item) {}
 
-  /** Computes a flow from the records that each source has accepted. */
-  interface Model extends Function<Map<String, List<Line>>, List<TimedItem>> {}
+  /** The records that each source has accepted, and the flows computed from them so far. */
+  private record Batch(Map<String, List<Line>> linesBySource, Map<Model, List<TimedItem>> flows) {
+    List<TimedItem> computeFlow(Node node) {
+      List<TimedItem> items = flows.get(node.model);
+      if (items == null) {
+        items = node.model.apply(this);
+        flows.put(node.model, items);
+      }
+      return items;
+    }
+  }
+
+  private enum Kind {
+    REGROUP,
+    MERGE,
+    TUMBLING_WINDOWS,
+    HOPPING_WINDOWS,
+    DAYS,
+    MONTHS,
+    SESSIONS,
+    DEDUPLICATE,
+    JOIN_AS_OF,
+    JOIN_BROADCAST,
+    STATE_PROGRAM
+  }
+
+  private interface Model extends Function<Batch, List<TimedItem>> {}
 
   private record Node(EventFlow<Item, ?> flow, Model model, Key<String> key) {
     KeyedEventFlow<String, Item, ?> keyFlow(Key<String> stageKey) {
@@ -56,12 +86,20 @@ final class EventTimeJob implements Job {
     }
   }
 
-  static final List<String> SOURCES = List.of("stated", "derived");
-  static final List<String> GATEWAYS = List.of("g0", "g1", "g2");
+  public static final List<String> SOURCES = List.of("stated", "derived");
+  public static final List<String> GATEWAYS = List.of("g0", "g1", "g2");
   static final Duration GRACE_PERIOD = Duration.ofHours(1);
   static final Duration MAX_DISORDER = Duration.ofHours(5);
-  static final Codec<Item> ITEMS = Codecs.ofRecord(Item.class);
+  public static final Codec<Item> ITEMS = Codecs.ofRecord(Item.class);
 
+  /** A boolean that adds a field to every item, so that its change is a migration. */
+  public static final String EXTENSION_PARAMETER = "isExtended";
+
+  private static final Codec<Item> EXTENDED_ITEMS =
+      Codecs.ofConverted(
+          Codecs.ofRecord(ExtendedItem.class),
+          item -> new Item(item.key, item.value),
+          item -> new ExtendedItem(item.key, item.value, Optional.empty()));
   private static final long HOUR_MILLIS = 3_600_000;
   private static final int STEP_COUNT = 7;
   private static final ZoneId ZONE = ZoneId.of("Europe/Berlin");
@@ -71,15 +109,38 @@ final class EventTimeJob implements Job {
           .thenComparing(timed -> ITEMS.encode(timed.item), Arrays::compareUnsigned);
 
   private final long seed;
-  private final Map<String, Model> modelsBySink = new TreeMap<>();
+  private final int tableDivisor;
+  private final List<Kind> stepKinds;
+  private final Map<String, Node> nodesBySink = new TreeMap<>();
+  private Codec<Item> codec = ITEMS;
 
-  EventTimeJob(long seed) {
+  /** A broadcast table must fit in memory, so it has only one of {@code tableDivisor} records. */
+  public EventTimeJob(long seed, int tableDivisor) {
     this.seed = seed;
+    this.tableDivisor = tableDivisor;
+    stepKinds =
+        new SplittableRandom(~seed)
+            .ints(STEP_COUNT, 0, Kind.values().length)
+            .mapToObj(index -> Kind.values()[index])
+            .toList();
+  }
+
+  public String describeSteps() {
+    return stepKinds.toString();
+  }
+
+  /** Returns the parameters of a deployment, which enable the state programs' dead letters. */
+  public Map<String, String> createParameters() {
+    return IntStream.range(0, STEP_COUNT)
+        .filter(step -> stepKinds.get(step) == Kind.STATE_PROGRAM)
+        .mapToObj(step -> DeadLetter.PARAMETER_PREFIX + "step" + step)
+        .collect(Collectors.toMap(name -> name, name -> "true"));
   }
 
   @Override
   public void define(Pipeline pipeline, JobParameters parameters) {
     parameters.getLong("version", 0);
+    codec = parameters.getBoolean(EXTENSION_PARAMETER, false) ? EXTENDED_ITEMS : ITEMS;
     RandomGenerator random = new SplittableRandom(seed);
     Completeness<Line> completeness = Completeness.of(Line::time, GATEWAYS);
     List<Node> nodes = new ArrayList<>();
@@ -91,51 +152,29 @@ final class EventTimeJob implements Job {
       Node first = nodes.get(random.nextInt(nodes.size() - 2, nodes.size()));
       Node node =
           addStep(
-              "step" + step, random.nextInt(11), first, nodes.get(random.nextInt(nodes.size())));
+              "step" + step, stepKinds.get(step), first, nodes.get(random.nextInt(nodes.size())));
       node.flow.writeTo("sink" + step, Guarantee.unordered().exactlyOnce());
-      modelsBySink.put("sink" + step, node.model);
+      nodesBySink.put("sink" + step, node);
       nodes.add(node);
     }
   }
 
-  /** Requires every result before {@code completeMillis}, and nothing that the batch lacks. */
-  void verifySinks(
-      Map<String, List<Line>> input, long completeMillis, Function<String, List<Item>> sinkReader) {
-    Map.copyOf(modelsBySink).keySet().stream()
-        .sorted()
-        .forEach(
-            sink -> {
-              List<TimedItem> expected = modelsBySink.get(sink).apply(input);
-              Map<Item, Long> actual = countItems(sinkReader.apply(sink).stream());
-              Map<Item, Long> allowed = countItems(expected.stream().map(TimedItem::item));
-              actual.forEach(
-                  (item, count) ->
-                      assertThat(count)
-                          .as("%s in %s", item, sink)
-                          .isLessThanOrEqualTo(allowed.getOrDefault(item, 0L)));
-              countItems(
-                      expected.stream()
-                          .filter(timed -> timed.timeMillis < completeMillis)
-                          .map(TimedItem::item))
-                  .forEach(
-                      (item, count) ->
-                          assertThat(actual.getOrDefault(item, 0L))
-                              .as("%s in %s", item, sink)
-                              .isGreaterThanOrEqualTo(count));
-            });
+  /** Returns the results of each sink for the records that each source has accepted. */
+  public Map<String, ExpectedResults> computeResults(Map<String, List<Line>> linesBySource) {
+    Batch batch = new Batch(linesBySource, new HashMap<>());
+    Map<String, ExpectedResults> results = new TreeMap<>();
+    nodesBySink.forEach(
+        (sink, node) -> results.put(sink, new ExpectedResults(sink, batch.computeFlow(node))));
+    return results;
   }
 
-  private static Map<Item, Long> countItems(Stream<Item> items) {
-    return items.collect(Collectors.groupingBy(item -> item, Collectors.counting()));
-  }
-
-  private static Node addSource(Pipeline pipeline, String name, Completeness<Line> completeness) {
+  private Node addSource(Pipeline pipeline, String name, Completeness<Line> completeness) {
     return new Node(
         pipeline
             .readEvents(name, RecordFormat.ofJson(Line.class), "gateway", completeness)
-            .map(name + "-items", ITEMS, line -> new Item(line.device, line.value)),
+            .map(name + "-items", codec, line -> new Item(line.device, line.value)),
         input ->
-            input.get(name).stream()
+            input.linesBySource.getOrDefault(name, List.of()).stream()
                 .map(
                     line ->
                         new TimedItem(line.time.toEpochMilli(), new Item(line.device, line.value)))
@@ -143,35 +182,35 @@ final class EventTimeJob implements Job {
         DEVICE);
   }
 
-  private static Node addStep(String name, int kind, Node first, Node second) {
+  private Node addStep(String name, Kind kind, Node first, Node second) {
     Key<String> key = first.key;
     KeyedEventFlow<String, Item, ?> keyed = first.keyFlow(key);
     UnaryOperator<Item> regroup = item -> new Item("d" + Math.floorMod(item.value, 3), item.value);
     return switch (kind) {
-      case 0 ->
+      case REGROUP ->
           new Node(
-              first.flow.map(name, ITEMS, regroup),
+              first.flow.map(name, codec, regroup),
               input ->
-                  first.model.apply(input).stream()
+                  input.computeFlow(first).stream()
                       .map(timed -> new TimedItem(timed.timeMillis, regroup.apply(timed.item)))
                       .toList(),
               Key.ofString(name));
-      case 1 ->
+      case MERGE ->
           new Node(
               first.flow.merge(second.flow).filter(name, item -> item.value % 3 != 0),
               input ->
                   Stream.of(first, second)
-                      .flatMap(node -> node.model.apply(input).stream())
+                      .flatMap(node -> input.computeFlow(node).stream())
                       .filter(timed -> timed.item.value % 3 != 0)
                       .toList(),
               key);
-      case 2 ->
+      case TUMBLING_WINDOWS ->
           modelEachKey(
               first,
               keyed.aggregateWindows(
                   name, EventWindows.ofTumbling(Duration.ofHours(3)), createAggregate(Long::sum)),
               items -> sumWindows(items, time -> listHops(time, 3, 3)));
-      case 3 ->
+      case HOPPING_WINDOWS ->
           modelEachKey(
               first,
               keyed.aggregateWindows(
@@ -179,53 +218,91 @@ final class EventTimeJob implements Job {
                   EventWindows.ofHopping(Duration.ofHours(5), Duration.ofHours(2)),
                   createAggregate(Long::sum)),
               items -> sumWindows(items, time -> listHops(time, 5, 2)));
-      case 4 ->
+      case DAYS ->
           modelEachKey(
               first,
               keyed.aggregateWindows(name, EventWindows.ofDays(ZONE), createAggregate(Long::sum)),
               items -> sumWindows(items, time -> findPeriod(time, ChronoUnit.DAYS)));
-      case 5 ->
+      case MONTHS ->
           modelEachKey(
               first,
               keyed
                   .sortByTime(name + "-sort")
                   .aggregateWindows(name, EventWindows.ofMonths(ZONE), createAggregate(Long::sum)),
               items -> sumWindows(items, time -> findPeriod(time, ChronoUnit.MONTHS)));
-      case 6 ->
+      case SESSIONS ->
           modelEachKey(
               first,
               keyed.aggregateSessions(
                   name, Duration.ofHours(2), createAggregate((hash, value) -> 31 * hash + value)),
               EventTimeJob::hashSessions);
-      case 7 ->
+      case DEDUPLICATE ->
           modelEachKey(
               first,
               keyed.deduplicate(name, Codecs.LONG, item -> item.value % 4, Duration.ofHours(3)),
               EventTimeJob::removeRepeats);
-      case 8 ->
+      case JOIN_AS_OF ->
           new Node(
-              keyed.joinAsOf(name, second.keyFlow(key), ITEMS, EventTimeJob::joinItems),
-              modelJoin(first, second, Item::key),
+              keyed.joinAsOf(name, second.keyFlow(key), codec, EventTimeJob::joinItems),
+              modelJoin(first, second, version -> true, Item::key),
               key);
-      default ->
-          new Node(
-              keyed.joinBroadcast(
-                  name,
-                  second.keyFlow(key),
-                  item -> regroup.apply(item).key,
-                  ITEMS,
-                  EventTimeJob::joinItems),
-              modelJoin(first, second, item -> regroup.apply(item).key),
-              key);
+      case JOIN_BROADCAST -> {
+        Predicate<Item> isInTable = item -> item.value % tableDivisor == 0;
+        Node table =
+            new Node(second.flow.filter(name + "-table", isInTable), second.model, second.key);
+        yield new Node(
+            keyed.joinBroadcast(
+                name,
+                table.keyFlow(key),
+                item -> regroup.apply(item).key,
+                codec,
+                EventTimeJob::joinItems),
+            modelJoin(first, second, isInTable, item -> regroup.apply(item).key),
+            key);
+      }
+      case STATE_PROGRAM -> {
+        boolean isReordered = codec.equals(EXTENDED_ITEMS);
+        yield modelEachKey(
+            first,
+            keyed.process(
+                name,
+                codec,
+                (context, output) -> {
+                  KeyStates states = KeyStates.requestStates(context, isReordered);
+                  return item -> {
+                    output.emit(runProgram(states, item));
+                    if (isInvalid(item)) {
+                      throw new IllegalArgumentException("the value is a multiple of 7");
+                    }
+                  };
+                }),
+            EventTimeJob::runPrograms);
+      }
     };
+  }
+
+  private static boolean isInvalid(Item item) {
+    return item.value % 7 == 0;
+  }
+
+  private static Item runProgram(KeyStates states, Item item) {
+    return new Item(item.key, StateProgram.runProgram(states, item.value, item.value % 5 == 0));
+  }
+
+  private static List<TimedItem> runPrograms(List<TimedItem> items) {
+    KeyStates states = KeyStates.createReference();
+    return items.stream()
+        .filter(timed -> !isInvalid(timed.item))
+        .map(timed -> new TimedItem(timed.timeMillis, runProgram(states, timed.item)))
+        .toList();
   }
 
   private static Node modelEachKey(
       Node input, EventFlow<Item, ?> flow, UnaryOperator<List<TimedItem>> function) {
     return new Node(
         flow,
-        lines ->
-            input.model.apply(lines).stream()
+        batch ->
+            batch.computeFlow(input).stream()
                 .sorted(ORDER)
                 .collect(Collectors.groupingBy(timed -> timed.item.key))
                 .values()
@@ -235,13 +312,12 @@ final class EventTimeJob implements Job {
         input.key);
   }
 
-  private static WindowAggregate<String, Item, Long, Item> createAggregate(
-      BinaryOperator<Long> function) {
+  private WindowAggregate<String, Item, Long, Item> createAggregate(BinaryOperator<Long> function) {
     return new WindowAggregate<>(
         Codecs.LONG,
         0L,
         (total, item) -> function.apply(total, item.value),
-        ITEMS,
+        codec,
         (key, window, total) -> createResult(key, window, total).item);
   }
 
@@ -303,12 +379,11 @@ final class EventTimeJob implements Job {
 
   private static List<TimedItem> removeRepeats(List<TimedItem> items) {
     List<TimedItem> results = new ArrayList<>();
+    Map<Long, Long> lastMillisById = new HashMap<>();
     for (TimedItem next : items) {
-      if (results.stream()
-          .noneMatch(
-              kept ->
-                  kept.item.value % 4 == next.item.value % 4
-                      && next.timeMillis - kept.timeMillis <= 3 * HOUR_MILLIS)) {
+      Long lastMillis = lastMillisById.get(next.item.value % 4);
+      if (lastMillis == null || next.timeMillis - lastMillis > 3 * HOUR_MILLIS) {
+        lastMillisById.put(next.item.value % 4, next.timeMillis);
         results.add(next);
       }
     }
@@ -319,23 +394,26 @@ final class EventTimeJob implements Job {
     return new Item(item.key, 5 * item.value + version.map(Item::value).orElse(-1L));
   }
 
-  private static Model modelJoin(Node first, Node second, Function<Item, String> keySelector) {
+  private static Model modelJoin(
+      Node first, Node second, Predicate<Item> isVersion, Function<Item, String> keySelector) {
     return input -> {
-      List<TimedItem> versions = second.model.apply(input);
-      return first.model.apply(input).stream()
+      Map<String, NavigableMap<Long, Item>> versionsByKey = new HashMap<>();
+      Function<String, NavigableMap<Long, Item>> getVersions =
+          key -> versionsByKey.computeIfAbsent(key, unused -> new TreeMap<>());
+      input.computeFlow(second).stream()
+          .filter(version -> isVersion.test(version.item))
+          .sorted(ORDER)
+          .forEach(
+              version -> getVersions.apply(version.item.key).put(version.timeMillis, version.item));
+      return input.computeFlow(first).stream()
           .map(
-              timed ->
-                  new TimedItem(
-                      timed.timeMillis,
-                      joinItems(
-                          timed.item,
-                          versions.stream()
-                              .filter(
-                                  version ->
-                                      version.timeMillis <= timed.timeMillis
-                                          && version.item.key.equals(keySelector.apply(timed.item)))
-                              .max(ORDER)
-                              .map(TimedItem::item))))
+              timed -> {
+                var version =
+                    getVersions.apply(keySelector.apply(timed.item)).floorEntry(timed.timeMillis);
+                return new TimedItem(
+                    timed.timeMillis,
+                    joinItems(timed.item, Optional.ofNullable(version).map(Map.Entry::getValue)));
+              })
           .toList();
     };
   }

@@ -1,9 +1,9 @@
-package dev.gtflow.simulation;
+package dev.gtflow.simulation.jobs;
 
 import static dev.gtflow.api.Guarantee.orderedBy;
 import static dev.gtflow.api.Guarantee.unordered;
-import static dev.gtflow.simulation.GeneratedOperators.ITEMS;
-import static dev.gtflow.simulation.GeneratedOperators.SIDE_ITEMS;
+import static dev.gtflow.simulation.jobs.GeneratedOperators.ITEMS;
+import static dev.gtflow.simulation.jobs.GeneratedOperators.SIDE_ITEMS;
 
 import dev.gtflow.api.AtLeastOnce;
 import dev.gtflow.api.ExactlyOnce;
@@ -26,43 +26,48 @@ import dev.gtflow.api.operator.DeadLetter;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.operator.TwoInputOperator;
-import dev.gtflow.simulation.GeneratedOperators.Item;
+import dev.gtflow.simulation.jobs.KeyModel.StepModel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
  * A random graph of steps, with a model of its output. Each step has a few stages, and emits one
  * item for each input line, in the order of each key's lines.
  */
-final class GeneratedJob implements Job {
-  /** Maps one key's input to its expected output. */
-  interface Model extends UnaryOperator<List<Item>> {}
-
-  /** What a sink must hold. */
-  record SinkModel(Model model, boolean isOrdered, boolean isExactlyOnce) {}
+public final class GeneratedJob implements Job {
+  /**
+   * What a sink must hold.
+   *
+   * @param stepIndexes the steps whose output it merges
+   * @param awaitsIdleTimer whether output may wait for an idle timer, as a flush does not
+   */
+  public record SinkModel(
+      List<Integer> stepIndexes,
+      boolean isOrdered,
+      boolean isExactlyOnce,
+      boolean awaitsIdleTimer) {}
 
   /** A change to one step, which a boolean parameter enables. None changes the step's output. */
-  enum Variant {
+  public enum Variant {
     FILTER,
     DEFERRER,
     EXPIRY,
     SINK,
     BRANCH;
 
-    String getParameterName(int stepIndex) {
+    public String getParameterName(int stepIndex) {
       return name() + "." + stepIndex;
     }
   }
@@ -80,11 +85,16 @@ final class GeneratedJob implements Job {
     REDUCE_IDEMPOTENT,
     WINDOW,
     ZIP,
-    LOOKUP
+    LOOKUP,
+    STATE_PROGRAM
   }
 
   private record Step(
-      Flow<Item, KeyOrdered, ExactlyOnce> flow, Model model, List<String> sources) {}
+      Flow<Item, KeyOrdered, ExactlyOnce> flow, int index, List<String> sources, int windowDepth) {
+    SinkModel createSinkModel(boolean isOrdered, boolean isExactlyOnce) {
+      return new SinkModel(List.of(index), isOrdered, isExactlyOnce, windowDepth > 0);
+    }
+  }
 
   private record CompositeKey(Text text, Optional<Integer> length) {
     static CompositeKey of(Item item) {
@@ -92,8 +102,11 @@ final class GeneratedJob implements Job {
     }
   }
 
-  static final List<String> SOURCES = List.of("first", "second");
-  static final int STEP_COUNT = 7;
+  public static final List<String> SOURCES = List.of("first", "second");
+  public static final int STEP_COUNT = 7;
+
+  /** Changes the schemas of every state program. */
+  private static final String REORDERING_PARAMETER = "isStateReordered";
 
   private static final Codec<Item> CODEC = ITEMS.codec();
   private static final Key<String> KEY = Key.ofString("key");
@@ -112,23 +125,53 @@ final class GeneratedJob implements Job {
           (key, window, items) -> items);
 
   private final long seed;
-  private final Map<String, SinkModel> sinkModels = new HashMap<>();
+  private final Runnable onFilteredRecord;
+  private final Map<String, SinkModel> sinkModels = new TreeMap<>();
+  private final List<StepModel> stepModels = new ArrayList<>();
+  private int windowDepth;
   private SplittableRandom random = new SplittableRandom(0);
   private Predicate<Variant> isEnabled = variant -> false;
   private int stepIndex;
+  private boolean isStateReordered;
   private boolean isFailing;
 
-  GeneratedJob(long seed) {
+  public GeneratedJob(long seed, Runnable onFilteredRecord) {
     this.seed = seed;
+    this.onFilteredRecord = onFilteredRecord;
   }
 
-  /** Returns the model of a sink that any call of {@link #define} has added. */
-  Optional<SinkModel> findSinkModel(String sinkName) {
-    return Optional.ofNullable(sinkModels.get(sinkName));
+  /** Returns the model of each sink that any call of {@link #define} has added. */
+  public Map<String, SinkModel> getSinkModels() {
+    return sinkModels;
+  }
+
+  /** Returns the model of a key without input. The job must have been defined. */
+  public KeyModel createKeyModel() {
+    return new KeyModel(List.copyOf(stepModels));
+  }
+
+  /** Returns the greatest number of windows in series, each of which closes by an idle timer. */
+  public int getWindowDepth() {
+    return windowDepth;
+  }
+
+  /** Draws parameters from {@code variants}. A stage that has stored data is never removed. */
+  public static Map<String, String> drawParameters(List<Variant> variants, RandomGenerator random) {
+    Map<String, String> parameters = new TreeMap<>();
+    for (int count = random.nextInt(1, 4); count > 0; count--) {
+      Variant variant = variants.get(random.nextInt(variants.size()));
+      parameters.put(
+          variant.getParameterName(random.nextInt(STEP_COUNT)),
+          Boolean.toString(variant != Variant.FILTER || random.nextBoolean()));
+    }
+    if (random.nextBoolean()) {
+      parameters.put(REORDERING_PARAMETER, Boolean.toString(random.nextBoolean()));
+    }
+    return parameters;
   }
 
   /** Makes the filters throw on some items, like a failed external call. */
-  void setFailing(boolean isFailing) {
+  public void setFailing(boolean isFailing) {
     this.isFailing = isFailing;
   }
 
@@ -136,17 +179,24 @@ final class GeneratedJob implements Job {
   public void define(Pipeline pipeline, JobParameters parameters) {
     random = new SplittableRandom(seed);
     isEnabled = variant -> parameters.getBoolean(variant.getParameterName(stepIndex), false);
+    isStateReordered = parameters.getBoolean(REORDERING_PARAMETER, false);
+    stepModels.clear();
     // A small subset gives long fused chains as often as many shuffles.
     List<Kind> kinds =
         Stream.generate(() -> choose(List.of(Kind.values()))).limit(random.nextInt(2, 8)).toList();
+    int programIndex = random.nextInt(SOURCES.size(), STEP_COUNT);
     List<Step> steps = new ArrayList<>();
     for (stepIndex = 0; stepIndex < STEP_COUNT; stepIndex++) {
       Step step =
           addVariants(
               stepIndex < SOURCES.size()
                   ? addSource(pipeline, SOURCES.get(stepIndex))
-                  : addStep(choose(kinds), choose(steps), choose(steps)));
+                  : addStep(
+                      stepIndex == programIndex ? Kind.STATE_PROGRAM : choose(kinds),
+                      choose(steps),
+                      choose(steps)));
       steps.add(step);
+      windowDepth = Math.max(windowDepth, step.windowDepth());
       if (stepIndex >= SOURCES.size()) {
         addSink(step, choose(steps));
       }
@@ -155,31 +205,45 @@ final class GeneratedJob implements Job {
 
   private Step addSource(Pipeline pipeline, String sourceName) {
     Function<Text, Item> parser = line -> Item.parseLine(line.toString());
+    stepModels.add(new StepModel(stepIndex, stepIndex, () -> (item, other) -> item));
     return new Step(
         random.nextInt(4) == 0
             ? addReorder(pipeline.readLines(sourceName).map(qualifyName("parse"), CODEC, parser))
             : pipeline.readLines(sourceName, KEY, ',', 0).map(qualifyName("parse"), CODEC, parser),
-        items -> items,
-        List.of(sourceName));
+        stepIndex,
+        List.of(sourceName),
+        0);
   }
 
   private Step addStep(Kind kind, Step input, Step other) {
     if (kind == Kind.LOOKUP && !Collections.disjoint(input.sources(), other.sources())) {
       return addStep(Kind.ZIP, input, other);
     }
-    Model model =
-        switch (kind) {
-          case MAP ->
-              items -> input.model().apply(items).stream().map(item -> item.mixDigest(1)).toList();
-          case SUM, SHUFFLE, REDUCE_COMMUTATIVE -> items -> sumItems(input.model().apply(items));
-          case ZIP -> items -> zipItems(input.model().apply(items), other.model().apply(items));
-          default -> input.model();
-        };
+    stepModels.add(new StepModel(input.index(), other.index(), () -> createFunction(kind)));
     boolean hasTwoInputs = kind == Kind.ZIP || kind == Kind.LOOKUP;
     return new Step(
         addStages(kind, input.flow(), keyItems(other.flow())),
-        model,
-        concatenate(input.sources(), hasTwoInputs ? other.sources() : List.of()));
+        stepIndex,
+        concatenate(input.sources(), hasTwoInputs ? other.sources() : List.of()),
+        Math.max(input.windowDepth(), kind == Kind.ZIP ? other.windowDepth() : 0)
+            + (kind == Kind.WINDOW ? 1 : 0));
+  }
+
+  /** Returns the model of a step for one key. */
+  private static BinaryOperator<Item> createFunction(Kind kind) {
+    return switch (kind) {
+      case MAP -> (item, other) -> item.mixDigest(1);
+      case SUM, SHUFFLE, REDUCE_COMMUTATIVE -> {
+        long[] sum = {0};
+        yield (item, other) -> item.withDigest(sum[0] += item.digest());
+      }
+      case ZIP -> (item, other) -> item.mixDigest(other.digest());
+      case STATE_PROGRAM -> {
+        KeyStates states = KeyStates.createReference();
+        yield (item, other) -> GeneratedOperators.runProgram(states, item);
+      }
+      default -> (item, other) -> item;
+    };
   }
 
   private Flow<Item, KeyOrdered, ExactlyOnce> addStages(
@@ -204,7 +268,15 @@ final class GeneratedJob implements Job {
             addFilters(outputs.get(ITEMS).merge(outputs.get(SIDE_ITEMS)).merge(recovered)));
       }
       case SELF_MERGE -> addReorder(addFilters(flow.merge(flow)));
-      case SUM -> addSummer(name, flow);
+      case SUM -> addGuardedStage(name, flow, GeneratedOperators::createSummer);
+      case STATE_PROGRAM -> {
+        boolean isReordered = isStateReordered;
+        Function<KeyedContext<String>, OneInputOperator<Item>> factory =
+            context -> GeneratedOperators.createProgramRunner(context, isReordered);
+        yield random.nextBoolean()
+            ? addGuardedStage(name, flow, factory)
+            : keyItems(flow).process(name, BY_KEY, factory, ITEMS).get(ITEMS);
+      }
       case SHUFFLE ->
           addReorder(
               flow.keyBy(COMPOSITE, CompositeKey::of)
@@ -247,21 +319,23 @@ final class GeneratedJob implements Job {
                   name,
                   other,
                   CODEC,
-                  (item, row) -> new Item(row.orElse(item).key(), item.sequence(), item.digest()));
+                  (item, row) ->
+                      new Item(
+                          row.orElse(item).key(), item.sequence(), item.digest(), item.isAudit()));
     };
   }
 
   /** Precedes each item by an invalid one, whose effects the dead-letter guard must roll back. */
-  private Flow<Item, KeyOrdered, ExactlyOnce> addSummer(
-      String name, Flow<Item, KeyOrdered, ExactlyOnce> flow) {
-    Function<KeyedContext<String>, OneInputOperator<Item>> factory =
-        GeneratedOperators::createSummer;
+  private Flow<Item, KeyOrdered, ExactlyOnce> addGuardedStage(
+      String name,
+      Flow<Item, KeyOrdered, ExactlyOnce> flow,
+      Function<KeyedContext<String>, OneInputOperator<Item>> factory) {
     var doubled =
         flow.flatMap(
             qualifyName("add-invalid"),
             CODEC,
             (item, output) -> {
-              output.emit(new Item(item.key(), -item.sequence() - 1, 1));
+              output.emit(new Item(item.key(), -item.sequence() - 1, ~item.digest(), false));
               output.emit(item);
             });
     var outputs =
@@ -289,7 +363,7 @@ final class GeneratedJob implements Job {
     if (isEnabled.test(Variant.DEFERRER)) {
       flow = keyItems(flow).process(qualifyName("defer"), BY_KEY, deferrer, ITEMS).get(ITEMS);
     }
-    SinkModel model = new SinkModel(step.model(), true, true);
+    SinkModel model = step.createSinkModel(/* isOrdered= */ true, /* isExactlyOnce= */ true);
     if (isEnabled.test(Variant.SINK)) {
       flow.writeTo(registerSink("added-sink", model), BY_KEY);
     }
@@ -298,19 +372,23 @@ final class GeneratedJob implements Job {
           .commitArrivalOrder(qualifyName("branch"))
           .writeTo(registerSink("branch-sink", model), orderedBy(COMPOSITE).exactlyOnce());
     }
-    return new Step(flow, step.model(), step.sources());
+    return new Step(flow, step.index(), step.sources(), step.windowDepth());
   }
 
   private void addSink(Step step, Step other) {
     if (random.nextInt(4) == 0) {
-      Model model = items -> concatenate(step.model().apply(items), other.model().apply(items));
+      SinkModel model =
+          new SinkModel(
+              List.of(step.index(), other.index()),
+              /* isOrdered= */ false,
+              /* isExactlyOnce= */ true,
+              step.windowDepth() + other.windowDepth() > 0);
       step.flow()
           .merge(other.flow())
-          .writeTo(
-              registerSink("sink", new SinkModel(model, false, true)), unordered().exactlyOnce());
+          .writeTo(registerSink("sink", model), unordered().exactlyOnce());
       return;
     }
-    SinkModel model = new SinkModel(step.model(), random.nextBoolean(), random.nextBoolean());
+    SinkModel model = step.createSinkModel(random.nextBoolean(), random.nextBoolean());
     String name = registerSink("sink", model);
     if (model.isOrdered()) {
       step.flow().writeTo(name, model.isExactlyOnce() ? BY_KEY : orderedBy(KEY).atLeastOnce());
@@ -340,6 +418,7 @@ final class GeneratedJob implements Job {
   }
 
   private boolean passOrFail(Item item) {
+    onFilteredRecord.run();
     if (isFailing && item.digest() % 4 == 0) {
       // Unlike an exception, this never becomes a dead letter.
       throw new AssertionError("the job is set to fail");
@@ -358,18 +437,6 @@ final class GeneratedJob implements Job {
   private static <O extends Unordered, D extends AtLeastOnce>
       KeyedFlow<String, Item, O, D> keyItems(Flow<Item, O, D> flow) {
     return flow.keyBy(KEY, Item::key);
-  }
-
-  private static List<Item> sumItems(List<Item> items) {
-    List<Item> sums = new ArrayList<>();
-    items.forEach(item -> sums.add(sums.isEmpty() ? item : item.add(sums.get(sums.size() - 1))));
-    return sums;
-  }
-
-  private static List<Item> zipItems(List<Item> first, List<Item> second) {
-    return IntStream.range(0, first.size())
-        .mapToObj(index -> first.get(index).mixDigest(second.get(index).digest()))
-        .toList();
   }
 
   private static <T> List<T> concatenate(List<T> first, List<T> second) {

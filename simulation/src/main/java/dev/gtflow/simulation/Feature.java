@@ -1,0 +1,64 @@
+package dev.gtflow.simulation;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * What a large batch of seeds must reach, besides every fault and kind of job. A feature that names
+ * a method is reached when a simulated process calls it; {@link SeedRun} records the others.
+ */
+enum Feature {
+  MANY_KEYS,
+  WIDE_STRIPE,
+  DISK_READ_LATENCY,
+  BACKUP_RESTORE,
+  SPILLED_CELL_READ("runtime.state.CellSpiller#readBlock"),
+  SPILLED_KEY_LOAD("runtime.state.KeySpiller#loadEntry"),
+  STATE_IMPORT("runtime.restore.StateImport#importPartition"),
+  STATE_MIGRATION("runtime.chain.StateMigration#convertState"),
+  DEAD_LETTER("runtime.chain.DeadLetterGuard#createDeadLetter"),
+  TIMER("simulation.jobs.Deferrer#onTimer"),
+  IDLE_TIMER("api.library.WindowOperator#closeIdleWindow"),
+  STATE_EXPIRY("api.library.ExpiringContext#expireKey"),
+  DEDUPLICATION("api.internal.operator.DeduplicateOperator#process"),
+  REORDERING("api.internal.operator.ReorderOperator#process"),
+  LOOKUP_JOIN("api.internal.operator.LookupJoinOperator#processFirst"),
+  EVENT_TIME_WINDOW("api.internal.eventtime.EventWindowOperator#process"),
+  EVENT_TIME_SESSION("api.internal.eventtime.OrderedOperators$SessionAggregator#process"),
+  EVENT_TIME_DEDUPLICATION("api.internal.eventtime.OrderedOperators$Deduplicator#process"),
+  BROADCAST_TABLE("runtime.chain.MarkTracker#storeRow");
+
+  /** Features that some run of a large batch must reach together. */
+  static final List<Set<Feature>> COMBINATIONS =
+      List.of(
+          Set.of(SPILLED_KEY_LOAD, DISK_READ_LATENCY),
+          Set.of(SPILLED_KEY_LOAD, STATE_MIGRATION),
+          Set.of(SPILLED_KEY_LOAD, STATE_IMPORT, DEAD_LETTER),
+          Set.of(SPILLED_KEY_LOAD, BACKUP_RESTORE),
+          Set.of(BROADCAST_TABLE, STATE_MIGRATION));
+
+  /** A method of any signature. */
+  record Method(String className, String name) {}
+
+  private final String methodReference;
+
+  Feature() {
+    this("");
+  }
+
+  /** {@code methodReference} has the form {@code CLASS#METHOD}, below the package dev.gtflow. */
+  Feature(String methodReference) {
+    this.methodReference = methodReference;
+  }
+
+  Optional<Method> findMethod() {
+    int separatorIndex = methodReference.indexOf('#');
+    return separatorIndex < 0
+        ? Optional.empty()
+        : Optional.of(
+            new Method(
+                "dev.gtflow." + methodReference.substring(0, separatorIndex),
+                methodReference.substring(separatorIndex + 1)));
+  }
+}

@@ -1,0 +1,45 @@
+package dev.gtflow.simulation;
+
+import dev.gtflow.protocol.env.MemoryBudget;
+import dev.gtflow.runtime.monitor.TaskState;
+import dev.gtflow.runtime.monitor.TaskStatus;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** What must hold for every running node at all times. A workload checks it every 100 ms. */
+final class NodeInvariants {
+  // Bounds are checked between invocations, so the output of one batch may exceed them.
+  private static final long BOUND_EXCESS_BYTES = 128 << 10;
+
+  /** Each throws a {@link Violation}. */
+  private static final List<BiConsumer<SimulatedNode, ClusterShape>> INVARIANTS =
+      List.of(NodeInvariants::checkTasks, NodeInvariants::checkMemoryBudget);
+
+  private NodeInvariants() {}
+
+  static void checkNode(SimulatedNode node, ClusterShape shape) {
+    if (node.getProcess().isAlive()) {
+      INVARIANTS.forEach(invariant -> invariant.accept(node, shape));
+    }
+  }
+
+  private static void checkTasks(SimulatedNode node, ClusterShape shape) {
+    long maxRetainedBytes = shape.tasks().retainedOutputBytes() + BOUND_EXCESS_BYTES;
+    for (TaskStatus status : node.getNode().getTaskStatuses()) {
+      if (status.state() == TaskState.SUSPENDED
+          || status.retainedOutputBytes() > maxRetainedBytes) {
+        throw new Violation(
+            "a task of " + node + " is suspended or above its memory bound: " + status);
+      }
+    }
+  }
+
+  private static void checkMemoryBudget(SimulatedNode node, ClusterShape shape) {
+    MemoryBudget budget = node.getProcess().getMemoryBudget();
+    long excessBytes = budget.getUsedBytes() - budget.getLimitBytes();
+    if (excessBytes > 0
+        && excessBytes > BOUND_EXCESS_BYTES * node.getNode().getTaskStatuses().size()) {
+      throw new Violation(node + " exceeds its memory budget by " + excessBytes + " bytes");
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package dev.gtflow.simulation;
+
+import dev.gtflow.simulation.jobs.KeyDistribution;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * What a seed draws before its cluster starts.
+ *
+ * @param keys those of each producer of a generated job
+ * @param maxReadDelay the greatest latency of a disk read
+ */
+record RunPlan(
+    JobKind jobKind,
+    KeyDistribution keys,
+    ClusterShape shape,
+    Duration maxReadDelay,
+    List<Fault> faults) {
+  /** Above the 9 machines of the other runs, so that a stripe has many data shards. */
+  static final int MIN_WIDE_MACHINE_COUNT = 13;
+
+  private static final int MAX_WIDE_MACHINE_COUNT = 24;
+
+  /**
+   * The choices that a batch of seeds is limited to.
+   *
+   * @param faults each run enables one of them for sure, unless the list is empty
+   */
+  record Filter(List<JobKind> jobKinds, List<Fault> faults) {
+    static final Filter NONE = new Filter(List.of(JobKind.values()), List.of());
+  }
+
+  static RunPlan drawPlan(RandomGenerator random, Filter filter) {
+    List<Fault> faults = drawFaults(random, filter.faults());
+    JobKind jobKind = choose(random, filter.jobKinds());
+    if (jobKind != JobKind.CHANNEL_TYPES) {
+      // Its check of cursors reads the ledger of that job.
+      faults.replaceAll(fault -> fault == Fault.CLUSTER_RESTORE ? Fault.BACKUP : fault);
+      // These copy or convert state, so every run with a reference model has one of them.
+      faults.add(choose(random, List.of(Fault.CODE_CHANGE, Fault.REPARTITION, Fault.BACKUP)));
+    }
+    ClusterShape shape = ClusterShape.drawShape(random, drawMachineCount(random, faults));
+    if (random.nextBoolean()) {
+      shape = shape.withStorage(shape.storage().withIndexedShardCount(random.nextInt(4)));
+    }
+    KeyDistribution keys =
+        new KeyDistribution(
+            jobKind == JobKind.CHANNEL_TYPES ? 0 : choose(random, List.of(5, 5, 90, 1500)));
+    if (jobKind != JobKind.CHANNEL_TYPES) {
+      long stateMemoryBytes = choose(random, List.of(512L << 10, 1L << 20, 4L << 20, 1L << 30));
+      shape = shape.withCapacity(keys.getRateFactor(), stateMemoryBytes);
+    }
+    Duration maxReadDelay = Duration.ofNanos(choose(random, List.of(0, 0, 200_000, 2_000_000)));
+    return new RunPlan(jobKind, keys, shape, maxReadDelay, faults);
+  }
+
+  JobSpec createJobSpec(RandomGenerator random) {
+    return switch (jobKind) {
+      case CHANNEL_TYPES -> new ChannelTypesSpec(isTimed(faults));
+      case GENERATED -> new GeneratedJobSpec(random.nextLong(), keys);
+      case EVENT_TIME -> new EventTimeJobSpec(random.nextLong(), keys);
+    };
+  }
+
+  /** Returns whether a sink deletes records during the run. */
+  boolean hasRetention() {
+    return jobKind == JobKind.CHANNEL_TYPES && isTimed(faults);
+  }
+
+  private static int drawMachineCount(RandomGenerator random, List<Fault> faults) {
+    if (faults.contains(Fault.RESIZE)) {
+      return random.nextInt(1, 7);
+    }
+    return random.nextInt(25) == 0
+        ? random.nextInt(MIN_WIDE_MACHINE_COUNT, MAX_WIDE_MACHINE_COUNT + 1)
+        : choose(random, List.of(3, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7, 9));
+  }
+
+  private static List<Fault> drawFaults(RandomGenerator random, List<Fault> requiredFaults) {
+    List<Fault> faults = new ArrayList<>();
+    for (int index = random.nextInt(2, 10); index > 0; index--) {
+      boolean isRequired = index % 3 == 1 && !requiredFaults.isEmpty();
+      faults.add(choose(random, isRequired ? requiredFaults : List.of(Fault.values())));
+    }
+    if (isTimed(faults)) {
+      // Steps may reach a majority of the clocks, which rightly changes the cluster's time.
+      faults.removeIf(Fault.CLOCK_STEP::equals);
+    }
+    return faults;
+  }
+
+  private static boolean isTimed(List<Fault> faults) {
+    return faults.contains(Fault.WRONG_CLOCK) || faults.contains(Fault.RETENTION);
+  }
+
+  private static <T> T choose(RandomGenerator random, List<T> options) {
+    return options.get(random.nextInt(options.size()));
+  }
+}

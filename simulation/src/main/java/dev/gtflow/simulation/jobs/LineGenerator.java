@@ -1,0 +1,18 @@
+package dev.gtflow.simulation.jobs;
+
+import java.util.List;
+
+/** Draws the input of one producer. The caller must send every drawn line, in order. */
+public interface LineGenerator {
+  /** Returns a few lines, or sometimes a burst. */
+  List<String> drawLines();
+
+  /** Returns lines whose output shows that every task makes progress. */
+  List<String> drawProgressLines();
+
+  /** Returns lines whose output depends on the state of every key. */
+  List<String> drawAuditLines();
+
+  /** Returns a line that the job accepts, but whose output would be a violation. */
+  String getForbiddenLine();
+}

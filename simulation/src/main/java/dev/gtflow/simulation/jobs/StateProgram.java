@@ -1,0 +1,162 @@
+package dev.gtflow.simulation.jobs;
+
+import dev.gtflow.simulation.jobs.KeyStates.Cell;
+import dev.gtflow.simulation.jobs.KeyStates.Field;
+import java.time.Instant;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A few random operations on a key's states, and a digest of what they read. The runtime and the
+ * reference model run the same program, so any difference between their states changes a digest.
+ */
+final class StateProgram {
+  /** Beyond every clock error and event time of the simulation. */
+  private static final long DISTANT_MILLIS = Instant.parse("2200-01-01T00:00:00Z").toEpochMilli();
+
+  private static final int MAX_OPERATION_COUNT = 4;
+  private static final int MAX_BULK_COUNT = 1000;
+  private static final int MAX_TEXT_LENGTH = 8000;
+
+  /** Writes read nothing, so that a store's blind writes meet state that is not in memory. */
+  private static final List<Consumer<StateProgram>> WRITES =
+      List.of(
+          program -> program.states.row().add(program.drawField(), program.random.nextInt()),
+          program -> program.states.row().set(program.drawField(), program.random.nextInt(3)),
+          program -> program.states.number().set(program.random.nextLong()),
+          program -> program.states.value().set(program.drawCell(MAX_TEXT_LENGTH)),
+          program -> program.states.map().put(program.drawMapKey(), program.drawCell(2000)),
+          program -> program.states.list().add(program.drawCell(2000)),
+          program -> program.states.timer().set(DISTANT_MILLIS + program.random.nextInt(1000)),
+          program -> program.repeat(program::putEntry),
+          program -> program.repeat(() -> program.states.map().remove(program.drawMapKey())),
+          program -> program.repeat(() -> program.states.list().add(program.drawCell(40))),
+          program -> program.repeat(program::removeElement));
+
+  private static final List<Consumer<StateProgram>> DELETIONS =
+      List.of(
+          program -> program.states.row().clear(),
+          program -> program.states.number().clear(),
+          program -> program.states.value().clear(),
+          program -> program.states.map().clear(),
+          program -> program.states.list().clear(),
+          program -> program.states.timer().cancel());
+
+  /** Together, these read all of a key's state. */
+  private static final List<Consumer<StateProgram>> READS =
+      List.of(
+          program -> program.mixNumber(program.states.row().get(Field.FIRST)),
+          program -> program.mixNumber(program.states.row().get(Field.SECOND)),
+          program -> program.mixNumber(program.states.number().getOrDefault(-1L)),
+          program -> program.mixCell(program.states.value().get()),
+          program -> program.mixNumber(program.states.map().isEmpty() ? 1 : 0),
+          program -> program.repeat(program::readEntry),
+          StateProgram::readAllEntries,
+          program -> program.mixNumber(program.states.list().size()),
+          program -> program.mixCell(program.states.list().peekFirst()),
+          program -> program.states.list().forEach(program::mixCell),
+          StateProgram::readTimer);
+
+  private final KeyStates states;
+  private final RandomGenerator random;
+  private long digest;
+
+  private StateProgram(KeyStates states, long seed) {
+    this.states = states;
+    random = new SplittableRandom(seed);
+    digest = seed;
+  }
+
+  /** Runs the operations that {@code seed} selects. With {@code isAudit}, reads everything. */
+  static long runProgram(KeyStates states, long seed, boolean isAudit) {
+    StateProgram program = new StateProgram(states, seed);
+    if (isAudit) {
+      READS.forEach(program::runOperation);
+    } else {
+      for (int count = program.random.nextInt(MAX_OPERATION_COUNT); count >= 0; count--) {
+        program.runRandomOperation();
+      }
+    }
+    return program.digest;
+  }
+
+  /** The timer fires only after the last event time, and must then have its stored deadline. */
+  static void checkTimer(long timeMillis) {
+    if (timeMillis < DISTANT_MILLIS) {
+      throw new AssertionError("a timer fired with the deadline " + timeMillis + ", never set");
+    }
+  }
+
+  /** Deletions are rare, so that the collections of hot keys grow to thousands of entries. */
+  private void runRandomOperation() {
+    int percentile = random.nextInt(100);
+    if (percentile == 0) {
+      DELETIONS.forEach(this::runOperation);
+    } else {
+      List<Consumer<StateProgram>> options =
+          percentile < 5 ? DELETIONS : percentile < 30 ? READS : WRITES;
+      runOperation(options.get(random.nextInt(options.size())));
+    }
+  }
+
+  private void runOperation(Consumer<StateProgram> operation) {
+    operation.accept(this);
+  }
+
+  private void repeat(Runnable action) {
+    for (int count = random.nextInt(random.nextInt(40) == 0 ? MAX_BULK_COUNT : 3);
+        count >= 0;
+        count--) {
+      action.run();
+    }
+  }
+
+  private void putEntry() {
+    states.map().put(drawMapKey(), drawCell(40));
+  }
+
+  private void readEntry() {
+    mixCell(states.map().get(drawMapKey()));
+  }
+
+  /** The order of a map's entries is unspecified, so their hashes are added. */
+  private void readAllEntries() {
+    states.map().forEach((mapKey, cell) -> digest += (2 * mapKey + 1) * cell.computeHash());
+  }
+
+  private void removeElement() {
+    if (!states.list().isEmpty()) {
+      states.list().removeFirst();
+    }
+  }
+
+  private void readTimer() {
+    mixNumber(states.timer().isSet() ? states.timer().getTimeMillis() : -1);
+  }
+
+  private void mixCell(@Nullable Cell cell) {
+    mixNumber(cell == null ? -1 : cell.computeHash());
+  }
+
+  private void mixNumber(long value) {
+    digest = 31 * digest + value;
+  }
+
+  private Field drawField() {
+    return random.nextBoolean() ? Field.FIRST : Field.SECOND;
+  }
+
+  /** Half of the keys come from a small range, so that operations meet the same entry. */
+  private long drawMapKey() {
+    return random.nextBoolean() ? random.nextInt(-2, 4) : random.nextInt(-2048, 2048);
+  }
+
+  /** Most texts are near the length up to which a value is stored beside its key. */
+  private Cell drawCell(int maxTextLength) {
+    int length = random.nextInt(random.nextInt(16) == 0 ? maxTextLength : 20);
+    return new Cell(random.nextLong(), Character.toString(random.nextInt('a', 'z')).repeat(length));
+  }
+}
