@@ -1,12 +1,13 @@
 package dev.gtflow.protocol.cluster;
 
 import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A log. It belongs to a task, whose epoch fences it.
  *
- * @param name the sink of an output log; otherwise empty
+ * @param name the sink of an output log, or the level of a state log; otherwise empty
  */
 public record LogId(TaskId task, Kind kind, String name) implements Comparable<LogId> {
   private static final Comparator<LogId> ORDER =
@@ -15,7 +16,17 @@ public record LogId(TaskId task, Kind kind, String name) implements Comparable<L
   /** Which of the task's logs. */
   public enum Kind {
     CHECKPOINT,
-    OUTPUT
+    OUTPUT,
+    /** Runs of keyed state. */
+    STATE;
+
+    /** The kinds that have a journal, in the order of their ordinals. */
+    public static final List<Kind> JOURNAL_KINDS = List.of(CHECKPOINT, OUTPUT);
+
+    /** Returns the kind whose journal serves this one. */
+    public Kind getJournalKind() {
+      return this == STATE ? OUTPUT : this;
+    }
   }
 
   public LogId(TaskId task, Kind kind) {

@@ -61,7 +61,7 @@ public final class SinkSalvage {
                 candidates.add(stored);
                 namesByClusterId.putIfAbsent(stored.getClusterId(), disk.getKey());
               });
-      for (LogId.Kind kind : LogId.Kind.values()) {
+      for (LogId.Kind kind : LogId.Kind.JOURNAL_KINDS) {
         OfflineJournal journal = new OfflineJournal(disk.getValue(), kind, member);
         long witnessedPosition =
             kind == LogId.Kind.CHECKPOINT ? counts.checkpoint() : counts.output();

@@ -21,7 +21,7 @@ record ExtentGroup(SegmentId segment, long firstIndex) implements Comparable<Ext
   private static final Comparator<ExtentGroup> ORDER =
       Comparator.comparing(ExtentGroup::segment).thenComparingLong(ExtentGroup::firstIndex);
   private static final Pattern NAME =
-      Pattern.compile("(\\d+)_(-?\\d+)_(\\d+)_(CHECKPOINT|OUTPUT)_(.*)_(\\d+)_(\\d+)_(\\d+)");
+      Pattern.compile("(\\d+)_(-?\\d+)_(\\d+)_(CHECKPOINT|OUTPUT|STATE)_(.*)_(\\d+)_(\\d+)_(\\d+)");
 
   static ExtentGroup ofEntry(SegmentId segment, long index) {
     return new ExtentGroup(segment, index - index % ENTRY_COUNT);

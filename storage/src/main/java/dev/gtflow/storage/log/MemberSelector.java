@@ -210,7 +210,7 @@ final class MemberSelector {
 
   Segment createSegment(SegmentId id, long firstIndex, List<Member> members) {
     StripeShape shape =
-        StripeShape.of(members.size(), getTolerance(), id.log().kind() == LogId.Kind.OUTPUT);
+        StripeShape.of(members.size(), getTolerance(), id.log().kind() != LogId.Kind.CHECKPOINT);
     return new Segment(id, firstIndex, members, shape.dataShardCount(), shape.writeQuorum());
   }
 

@@ -126,7 +126,7 @@ final class RepairPolicy {
 
   // The next snapshot frees a checkpoint segment's space without any copying.
   private boolean isWasteful(Segment segment, List<Member> candidates) {
-    return segment.id().log().kind() == LogId.Kind.OUTPUT
+    return segment.id().log().kind() != LogId.Kind.CHECKPOINT
         && segment.dataShardCount()
             < StripeShape.of(candidates.size(), tolerance, /* isBulky= */ false).dataShardCount();
   }

@@ -89,7 +89,7 @@ public final class ShardServer {
   /** Loads the journals, and changes no file. */
   public CompletableFuture<Void> openJournals(StorageSettings settings) {
     List<CompletableFuture<Journal>> futures = new ArrayList<>();
-    for (LogId.Kind kind : LogId.Kind.values()) {
+    for (LogId.Kind kind : LogId.Kind.JOURNAL_KINDS) {
       futures.add(
           Journal.open(environment, kind, settings, metrics, this::scheduleCorruptionReport));
     }
@@ -320,7 +320,7 @@ public final class ShardServer {
   }
 
   private Journal getJournal(SegmentId segment) {
-    return journals.get(segment.log().kind().ordinal());
+    return journals.get(segment.log().kind().getJournalKind().ordinal());
   }
 
   private void scheduleCollection() {

@@ -1,0 +1,351 @@
+package dev.gtflow.runtime.run;
+
+import dev.gtflow.protocol.range.HashRange;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.run.compaction.CompactionPolicy;
+import dev.gtflow.runtime.run.compaction.RunInventory;
+import dev.gtflow.runtime.run.compaction.RunSettings;
+import dev.gtflow.runtime.run.format.Address;
+import dev.gtflow.runtime.run.format.ChunkedBytes;
+import dev.gtflow.runtime.run.format.ColumnSummary;
+import dev.gtflow.runtime.run.format.Position;
+import dev.gtflow.runtime.run.format.RunDescriptor;
+import dev.gtflow.runtime.run.format.RunWriter;
+import dev.gtflow.runtime.run.manifest.Manifest;
+import dev.gtflow.runtime.run.manifest.RunLocation;
+import dev.gtflow.runtime.run.manifest.RunLocation.Logged;
+import dev.gtflow.runtime.run.read.EntryCursor;
+import dev.gtflow.runtime.run.read.ExpiryTimes;
+import dev.gtflow.runtime.run.read.Lookup;
+import dev.gtflow.runtime.run.read.Run;
+import dev.gtflow.runtime.run.read.RunReader;
+import dev.gtflow.runtime.run.read.RunReference;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A task's sorted entries, as immutable runs. Task loop only.
+ *
+ * <p>A manifest names only durable runs, and logs are trimmed only for a manifest that is durable
+ * in the task's fenced checkpoint log. Every later owner therefore finds that manifest or a newer
+ * one, with all its runs, whatever a superseded owner still writes or merges.
+ */
+public final class RunStore {
+  private final RunContext context;
+  private final HashRange range;
+  private final ExpiryTimes expiryTimes;
+  private final RunReader reader;
+  private final CompactionPolicy policy;
+  private final List<LevelLog> logs;
+  private final RunMaintenance maintenance;
+  private final Map<String, long[]> pins;
+  private long flushNumber;
+  private boolean hasNewManifest;
+  private boolean isBacklogged;
+  private long flushedBytes;
+  private long waitCount;
+  private long waitNanos;
+
+  private RunStore(RunContext context, Manifest manifest) {
+    this.context = context;
+    range = manifest.range();
+    flushNumber = manifest.flushNumber();
+    pins = new TreeMap<>(manifest.pins());
+    expiryTimes = new ExpiryTimes(manifest.expiryTimes());
+    RunServices services = context.services();
+    reader =
+        new RunReader(
+            services.fetcher(),
+            services.pageCache(),
+            this::awaitRead,
+            expiryTimes,
+            context.settings().chunkBytes());
+    Map<RunDescriptor, Run> runs = new HashMap<>();
+    reader.setReferences(
+        manifest.references().stream()
+            .map(
+                stored ->
+                    new RunReference(
+                        runs.computeIfAbsent(stored.run(), unused -> openRun(stored)),
+                        stored.range()))
+            .toList());
+    policy =
+        new CompactionPolicy(
+            context.settings(), range, manifest.sweepHash(), context.loop().nowNanos());
+    logs =
+        IntStream.range(0, Logged.LEVEL_COUNT)
+            .mapToObj(level -> new LevelLog(context, level, () -> handleOpenedLog(level)))
+            .toList();
+    maintenance =
+        new RunMaintenance(context, reader, expiryTimes, policy, logs, this::handleChange);
+  }
+
+  public static RunStore create(RunContext context, HashRange range) {
+    return new RunStore(context, Manifest.createEmpty(range));
+  }
+
+  /**
+   * Opens a store without any I/O. {@code manifest} must be the last one in the checkpoint log,
+   * since the runs of earlier ones may be trimmed. Without {@link #start}, it may be another
+   * task's.
+   */
+  public static RunStore restore(RunContext context, Bytes manifest) {
+    return new RunStore(context, Manifest.decode(manifest));
+  }
+
+  /**
+   * Opens a store that shares the runs of other tasks, whose ranges must be disjoint. Their logs
+   * must keep those runs until a durable manifest no longer {@link #hasInheritedRuns}.
+   */
+  public static RunStore inherit(RunContext context, HashRange range, List<Bytes> parentManifests) {
+    List<Manifest> parents = parentManifests.stream().map(Manifest::decode).toList();
+    RunStore store = new RunStore(context, Manifest.inherit(range, parents));
+    store.hasNewManifest = true;
+    return store;
+  }
+
+  /** Starts to store flushes and to merge runs. The task must have recovered its checkpoint log. */
+  public void start() {
+    maintenance.start();
+    isBacklogged = policy.isBacklogged(maintenance.getInventory());
+  }
+
+  /** Stops all work, and frees the store's memory. */
+  public void close() {
+    maintenance.close();
+    reader.setReferences(List.of());
+  }
+
+  public HashRange getRange() {
+    return range;
+  }
+
+  /** Returns whether the store has no run, so that every look-up would find nothing. */
+  public boolean isEmpty() {
+    return reader.getReferences().isEmpty();
+  }
+
+  /**
+   * Returns whether a read may block. It becomes true in {@link #addFlush}, before the action that
+   * drops a run from memory.
+   */
+  public boolean hasStoredRuns() {
+    RunInventory inventory = maintenance.getInventory();
+    return !inventory.listLogged().isEmpty() || !policy.fitsInline(inventory);
+  }
+
+  public boolean hasInheritedRuns() {
+    return maintenance.getInventory().hasInheritedRuns();
+  }
+
+  public RunWriter startFlush() {
+    RunSettings settings = context.settings();
+    return new RunWriter(
+        context.random().nextLong(), range, settings.pageBytes(), settings.chunkBytes());
+  }
+
+  /**
+   * Makes the writes readable at once, and durable in the background. Returns the flush's number.
+   */
+  public long addFlush(RunWriter writer) {
+    flushNumber++;
+    Optional<RunWriter.Result> flush = writer.finish();
+    if (flush.isPresent()) {
+      Run run = new Run(flush.get().descriptor(), new Run.InMemory(flush.get().content()));
+      flushedBytes += run.getDescriptor().byteCount();
+      maintenance.addFlush(new RunReference(run, range), flushNumber);
+      updateBacklog();
+    } else {
+      context.loop().execute(this::handleChange);
+    }
+    return flushNumber;
+  }
+
+  /** Returns whether the task must take no more input, until storing and merging have caught up. */
+  public boolean isBacklogged() {
+    return isBacklogged;
+  }
+
+  /** Returns whether a manifest would differ from the last one, apart from its expiry times. */
+  public boolean hasNewManifest() {
+    return hasNewManifest;
+  }
+
+  /** Returns the present manifest. Checkpoints must hold manifests in the order of these calls. */
+  public ManifestSnapshot takeManifest() {
+    hasNewManifest = false;
+    long durableFlushNumber =
+        maintenance.findOldestPendingFlushNumber().map(number -> number - 1).orElse(flushNumber);
+    List<Manifest.Reference> references =
+        reader.getReferences().stream()
+            .filter(reference -> !maintenance.isPendingFlush(reference.run()))
+            .map(RunStore::describeReference)
+            .toList();
+    Manifest manifest =
+        new Manifest(
+            range,
+            durableFlushNumber,
+            references,
+            policy.getSweepHash(),
+            expiryTimes.toMap(),
+            pins);
+    return new ManifestSnapshot(manifest.encode(), durableFlushNumber, computeTrimIndexes());
+  }
+
+  /** Trims the runs that {@code manifest}, whose checkpoint must be durable, no longer needs. */
+  public void confirmManifest(ManifestSnapshot manifest) {
+    for (int level = 0; level < logs.size(); level++) {
+      logs.get(level).trim(manifest.trimIndexes()[level]);
+    }
+  }
+
+  /**
+   * Keeps the task's present runs and all later ones in their logs, also under later owners. Others
+   * may rely on it once the next manifest is durable.
+   */
+  public void addPin(String name) {
+    pins.putIfAbsent(name, computeTrimIndexes());
+    hasNewManifest = true;
+  }
+
+  public void removePin(String name) {
+    hasNewManifest |= pins.remove(name) != null;
+  }
+
+  /**
+   * Deletes the column's entries whose expiry is at most {@code time}, also those of later flushes.
+   */
+  public void advanceExpiry(int column, long time) {
+    expiryTimes.advanceTime(column, Math.min(time, RunWriter.NO_EXPIRY - 1));
+  }
+
+  /** Deletes the column in all keys, for good: its number cannot be used again. */
+  public void dropColumn(int column) {
+    expiryTimes.advanceTime(column, RunWriter.NO_EXPIRY);
+    hasNewManifest = true;
+  }
+
+  /** Sets the result of {@code lookup}. It may block. */
+  public void lookUp(Lookup lookup) {
+    reader.lookUp(List.of(lookup));
+  }
+
+  /** Sets the results of {@code lookups}, whose pages are read in parallel. It may block. */
+  public void lookUp(List<Lookup> lookups) {
+    reader.lookUp(lookups);
+  }
+
+  /** Iterates from {@code from} up to, but excluding, {@code to} or the column's end. */
+  public EntryCursor openCursor(
+      int routingHash, Bytes key, int column, Bytes from, @Nullable Bytes to) {
+    return reader.openKeyCursor(
+        createAddress(routingHash, key, new Position(column, from)),
+        to == null ? Position.createColumnEnd(column) : new Position(column, to));
+  }
+
+  /** Iterates over all columns of a key. */
+  public EntryCursor openKeyCursor(int routingHash, Bytes key) {
+    return reader.openKeyCursor(
+        createAddress(routingHash, key, new Position()), Position.createKeyEnd());
+  }
+
+  /** Iterates over all keys of {@code hashes}, with large sequential reads. */
+  public EntryCursor openScan(HashRange hashes) {
+    return reader.openScan(hashes);
+  }
+
+  /** Returns the size of the column's records in all runs, including those that are hidden. */
+  public long sumColumnBytes(int column) {
+    return RunReference.listRuns(reader.getReferences()).stream()
+        .flatMap(run -> run.getDescriptor().columns().stream())
+        .filter(summary -> summary.column() == column)
+        .mapToLong(ColumnSummary::byteCount)
+        .sum();
+  }
+
+  public RunStatistics getStatistics() {
+    List<RunReference> references = reader.getReferences();
+    return new RunStatistics(
+        RunReference.listRuns(references).size(),
+        RunReference.sumRunBytes(references),
+        reader.getHeapBytes(),
+        policy.computeDebtBytes(maintenance.getInventory()),
+        reader.getLookupCount(),
+        reader.getReadPageCount(),
+        waitCount,
+        waitNanos,
+        flushedBytes,
+        maintenance.getMergedBytes());
+  }
+
+  private static Address createAddress(int routingHash, Bytes key, Position position) {
+    return new Address(Integer.toUnsignedLong(routingHash), Bytes.wrap(key.toArray()), position);
+  }
+
+  private static Manifest.Reference describeReference(RunReference reference) {
+    Run run = reference.run();
+    RunLocation location =
+        run.getContent() instanceof Run.InMemory memory
+            ? new RunLocation.Inline(Bytes.concatenate(memory.bytes().chunks()))
+            : ((Run.InLog) run.getContent()).location();
+    return new Manifest.Reference(run.getDescriptor(), location, reference.range());
+  }
+
+  private Run openRun(Manifest.Reference stored) {
+    if (stored.location() instanceof Logged location) {
+      return new Run(
+          stored.run(), new Run.InLog(location.createLogId(context.task().jobId()), location));
+    }
+    Bytes content = ((RunLocation.Inline) stored.location()).content().compact();
+    return new Run(
+        stored.run(),
+        new Run.InMemory(ChunkedBytes.split(content, context.settings().chunkBytes())));
+  }
+
+  /** A run that is being written, or will be, starts at or above its log's write index. */
+  private long[] computeTrimIndexes() {
+    RunInventory inventory = maintenance.getInventory();
+    long[] indexes = new long[logs.size()];
+    for (int level = 0; level < indexes.length; level++) {
+      long index = logs.get(level).getWriteIndex();
+      for (RunReference reference : inventory.listLevel(level)) {
+        index = Math.min(index, ((Run.InLog) reference.run().getContent()).location().firstIndex());
+      }
+      for (long[] pin : pins.values()) {
+        index = Math.min(index, pin[level]);
+      }
+      indexes[level] = index;
+    }
+    return indexes;
+  }
+
+  /** An earlier owner may have failed before a trim, or before a manifest named its last runs. */
+  private void handleOpenedLog(int level) {
+    if (computeTrimIndexes()[level] > logs.get(level).getFirstIndex()) {
+      handleChange();
+    }
+  }
+
+  private void handleChange() {
+    hasNewManifest = true;
+    updateBacklog();
+    context.onChange().run();
+  }
+
+  private void updateBacklog() {
+    isBacklogged = maintenance.hasFlushBacklog() || policy.isBacklogged(maintenance.getInventory());
+  }
+
+  private void awaitRead(CompletableFuture<?> read) {
+    long startNanos = context.loop().nowNanos();
+    context.waiter().await(read);
+    waitCount++;
+    waitNanos += context.loop().nowNanos() - startNanos;
+  }
+}

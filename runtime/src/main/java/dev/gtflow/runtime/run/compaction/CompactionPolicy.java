@@ -1,0 +1,186 @@
+package dev.gtflow.runtime.run.compaction;
+
+import static dev.gtflow.runtime.run.manifest.RunLocation.Logged.BASE_LEVEL;
+import static dev.gtflow.runtime.run.manifest.RunLocation.Logged.FLUSH_LEVEL;
+import static dev.gtflow.runtime.run.manifest.RunLocation.Logged.LEVEL_COUNT;
+
+import dev.gtflow.protocol.range.HashRange;
+import dev.gtflow.runtime.run.read.ExpiryTimes;
+import dev.gtflow.runtime.run.read.RunReference;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses a store's next merge.
+ *
+ * <p>Logs can only be trimmed at their start, so every level must be consumed in the order in which
+ * it was written. Upper levels are merged whole. The base is rewritten by sweeps, which cycle
+ * through the hashes, so that the temporary space is one sweep's run and not a copy of the state.
+ */
+public final class CompactionPolicy {
+  /** Upper levels may reach this fraction of the base before sweeps start. */
+  private static final double UPPER_RATIO = 0.4;
+
+  /** Above this fraction, sweeps are no longer paced. */
+  private static final double URGENT_UPPER_RATIO = 0.6;
+
+  /**
+   * Paced sweeps write this many bytes for each flushed one, which slightly outruns the flushes.
+   */
+  private static final int SWEEP_BYTES_PER_FLUSHED_BYTE = 3;
+
+  private static final double GARBAGE_RATIO = 0.25;
+
+  /** Bounds the number of base runs, and so the size of the manifest. */
+  private static final int MAX_SWEEPS_PER_CYCLE = 64;
+
+  /** Without flushes, a cycle takes this long, unless that exceeds {@code sweepBytes} in 30 s. */
+  private static final long IDLE_CYCLE_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+  private static final long MAX_IDLE_SWEEP_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private final RunSettings settings;
+  private final HashRange range;
+  private long sweepHash;
+  private long creditBytes;
+  private long sweepEndNanos;
+
+  /** Whether the last sweep found much garbage, as the following ones then probably do. */
+  private boolean isShrinking;
+
+  public CompactionPolicy(RunSettings settings, HashRange range, long sweepHash, long nowNanos) {
+    this.settings = settings;
+    this.range = range;
+    this.sweepHash = sweepHash;
+    sweepEndNanos = nowNanos;
+  }
+
+  public long getSweepHash() {
+    return sweepHash;
+  }
+
+  public void recordFlush(long byteCount) {
+    creditBytes += SWEEP_BYTES_PER_FLUSHED_BYTE * byteCount;
+  }
+
+  /** Records a sweep of {@code mergedRange}, before its result replaces {@code inventory}. */
+  public void recordSweep(
+      RunInventory inventory, HashRange mergedRange, long outputBytes, long nowNanos) {
+    sweepHash = mergedRange.end() == range.end() ? range.start() : mergedRange.end();
+    creditBytes = Math.max(0, creditBytes - outputBytes);
+    sweepEndNanos = nowNanos;
+    double fraction =
+        (double) (mergedRange.end() - mergedRange.start()) / (range.end() - range.start());
+    isShrinking =
+        outputBytes < (1 - GARBAGE_RATIO) * fraction * inventory.sumLevelBytes(BASE_LEVEL);
+  }
+
+  /**
+   * Returns whether all runs belong into the manifest. Logged runs return there only well below the
+   * limit, so that state of about that size does not move back and forth.
+   */
+  public boolean fitsInline(RunInventory inventory) {
+    return RunReference.sumRunBytes(inventory.references())
+        <= settings.inlineBytes() / (inventory.listLogged().isEmpty() ? 1 : 4);
+  }
+
+  /** Returns the merge of a store that {@link #fitsInline}, unless that would gain nothing. */
+  public Optional<CompactionPlan> planInlineMerge(
+      RunInventory inventory, boolean hasNewFlush, ExpiryTimes expiryTimes, long nowNanos) {
+    boolean isDue =
+        hasNewFlush
+            || inventory.references().size() > 1
+            || !inventory.listLogged().isEmpty()
+            || (nowNanos - sweepEndNanos >= MAX_IDLE_SWEEP_NANOS
+                && hasGarbage(inventory, expiryTimes));
+    if (!isDue) {
+      return Optional.empty();
+    }
+    sweepEndNanos = nowNanos;
+    return Optional.of(CompactionPlan.createInlineMerge(inventory.references(), range));
+  }
+
+  /** Returns the most urgent merge of logged runs, if one is due. */
+  public Optional<CompactionPlan> planMerge(
+      RunInventory inventory, ExpiryTimes expiryTimes, long nowNanos) {
+    long baseBytes = inventory.sumLevelBytes(BASE_LEVEL);
+    // Otherwise flushes that outrun the merges of their level would postpone sweeps for ever.
+    if (computeSweepDebtBytes(inventory) <= baseBytes + settings.sweepBytes()) {
+      for (int level = LEVEL_COUNT - 1; level >= FLUSH_LEVEL; level--) {
+        // Sweeps soon consume a level that is large, so it is merged only to bound the reads.
+        int factor = inventory.sumLevelBytes(level) > UPPER_RATIO * baseBytes ? 2 : 1;
+        if (inventory.countRuns(level) >= factor * settings.mergeFanIn()) {
+          return Optional.of(
+              new CompactionPlan(
+                  CompactionPlan.Kind.LEVEL,
+                  inventory.listLevel(level),
+                  range,
+                  Math.min(level + 1, LEVEL_COUNT - 1),
+                  Long.MAX_VALUE));
+        }
+      }
+    }
+    long sweepBytes = Math.max(settings.sweepBytes(), baseBytes / MAX_SWEEPS_PER_CYCLE);
+    creditBytes = Math.min(creditBytes, 2 * sweepBytes);
+    return isSweepDue(inventory, expiryTimes, sweepBytes, nowNanos)
+        ? Optional.of(
+            new CompactionPlan(
+                CompactionPlan.Kind.SWEEP,
+                inventory.listLogged(),
+                new HashRange(sweepHash, range.end()),
+                BASE_LEVEL,
+                sweepBytes))
+        : Optional.empty();
+  }
+
+  /** Returns the bytes of runs that are overdue for a merge. */
+  public long computeDebtBytes(RunInventory inventory) {
+    return computeSweepDebtBytes(inventory)
+        + IntStream.range(FLUSH_LEVEL, LEVEL_COUNT)
+            .filter(level -> inventory.countRuns(level) > 2 * settings.mergeFanIn())
+            .mapToLong(inventory::sumLevelBytes)
+            .sum();
+  }
+
+  /** Returns whether more flushes would make reads or the disk space grow without bound. */
+  public boolean isBacklogged(RunInventory inventory) {
+    return inventory.countRuns(FLUSH_LEVEL) >= 4 * settings.mergeFanIn()
+        || computeSweepDebtBytes(inventory)
+            > UPPER_RATIO * inventory.sumLevelBytes(BASE_LEVEL) + 4 * settings.sweepBytes();
+  }
+
+  private long computeSweepDebtBytes(RunInventory inventory) {
+    return Math.max(
+        0,
+        inventory.sumUpperBytes()
+            - (long) (URGENT_UPPER_RATIO * inventory.sumLevelBytes(BASE_LEVEL)));
+  }
+
+  private boolean isSweepDue(
+      RunInventory inventory, ExpiryTimes expiryTimes, long sweepBytes, long nowNanos) {
+    if (inventory.listLogged().isEmpty()) {
+      return false;
+    }
+    if (inventory.hasInheritedRuns() || computeSweepDebtBytes(inventory) > 0) {
+      return true;
+    }
+    long baseBytes = inventory.sumLevelBytes(BASE_LEVEL);
+    double cycleFraction = Math.min(1, (double) sweepBytes / Math.max(1, baseBytes));
+    long idleNanos =
+        Math.max(
+            (long) (IDLE_CYCLE_NANOS * cycleFraction),
+            MAX_IDLE_SWEEP_NANOS * (sweepBytes / settings.sweepBytes()));
+    boolean isIdleSweepDue = nowNanos - sweepEndNanos >= idleNanos;
+    if (inventory.sumUpperBytes() > UPPER_RATIO * baseBytes
+        && (isIdleSweepDue || creditBytes >= Math.min(sweepBytes, baseBytes))) {
+      return true;
+    }
+    return (isShrinking || isIdleSweepDue) && hasGarbage(inventory, expiryTimes);
+  }
+
+  private static boolean hasGarbage(RunInventory inventory, ExpiryTimes expiryTimes) {
+    return inventory.estimateGarbageBytes(expiryTimes)
+        > GARBAGE_RATIO * RunReference.sumRunBytes(inventory.references());
+  }
+}

@@ -1,0 +1,57 @@
+package dev.gtflow.runtime.run.read;
+
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.run.format.Address;
+import dev.gtflow.runtime.run.format.KeyFilter;
+import dev.gtflow.runtime.run.format.PageDecoder;
+import dev.gtflow.runtime.run.format.Position;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A read of one entry, and its result. */
+public final class Lookup {
+  final Address address;
+  final long fingerprint;
+
+  /** The references below this index say nothing about the entry. */
+  int referenceIndex;
+
+  private @Nullable Bytes value;
+  private int schema;
+  private long expiry;
+
+  /** {@code key} must not change until the look-up has ended. */
+  public Lookup(int routingHash, Bytes key, int column, Bytes subkey) {
+    address = new Address(Integer.toUnsignedLong(routingHash), key, new Position(column, subkey));
+    fingerprint =
+        KeyFilter.computeFingerprint(address.hash(), key.array(), key.offset(), key.length());
+  }
+
+  public boolean isFound() {
+    return value != null;
+  }
+
+  /** Returns an immutable view of a page. Copy what is kept, so that the page can be freed. */
+  public Bytes getValue() {
+    return Objects.requireNonNull(value, "the entry was not found");
+  }
+
+  public int getSchema() {
+    return schema;
+  }
+
+  public long getExpiry() {
+    return expiry;
+  }
+
+  void reset() {
+    referenceIndex = 0;
+    value = null;
+  }
+
+  void setResult(PageDecoder put) {
+    value = put.getValue();
+    schema = put.getSchema();
+    expiry = put.getExpiry();
+  }
+}
