@@ -12,6 +12,7 @@ import dev.gtflow.api.internal.graph.ChannelType;
 import dev.gtflow.api.internal.graph.Delivery;
 import dev.gtflow.api.internal.graph.Ordering;
 import dev.gtflow.api.internal.graph.StageKind;
+import dev.gtflow.api.internal.graph.WindowSpec;
 import dev.gtflow.api.internal.operator.LookupJoinOperator;
 import dev.gtflow.api.library.EventWindows;
 import dev.gtflow.api.library.WindowAggregate;
@@ -52,6 +53,7 @@ public final class KeyedEventFlow<K, T, O extends Unordered> extends EventFlow<T
       String name, EventWindows windows, WindowAggregate<K, T, A, R> aggregate) {
     return new EventFlow<>(
         createStage(name, StageKind.EVENT_TIME)
+            .setWindows(windows.toSpec())
             .<K, Event<R>, KeyOrdered, ExactlyOnce>buildSingleOutput(
                 new EventCodec<>(aggregate.resultCodec()),
                 (context, emitter) ->
@@ -63,8 +65,9 @@ public final class KeyedEventFlow<K, T, O extends Unordered> extends EventFlow<T
   public <A, R> EventFlow<R, KeyOrdered> aggregateSessions(
       String name, Duration gap, WindowAggregate<K, T, A, R> aggregate) {
     long gapMillis = EventTimes.toMillis("gap", gap, 1);
-    return process(
-        name,
+    return buildSortingStage(
+        createStage(name, StageKind.EVENT_TIME).setWindows(WindowSpec.ofSessions(gapMillis)),
+        null,
         aggregate.resultCodec(),
         (context, emitter) ->
             new OrderedOperators.SessionAggregator<>(context, emitter, gapMillis, aggregate));

@@ -257,6 +257,7 @@ public final class KeyedFlow<K, T, O extends Unordered, D extends AtLeastOnce>
       String name, Windows<T> windows, WindowAggregate<K, T, A, R> aggregate) {
     return createKeyedStage(
             name, StageKind.PROCESS, toRequiredType(Guarantee.orderedBy(key).exactlyOnce()))
+        .setWindows(windows.toSpec())
         .<K, R, O, D>buildSingleOutput(
             aggregate.resultCodec(),
             (context, emitter) -> new WindowOperator<>(context, emitter, windows, aggregate));

@@ -145,7 +145,8 @@ public final class Pipeline {
             stage.keyRule(),
             stage.inputs(),
             appendElement(stage.outputs(), port),
-            stage.states());
+            stage.states(),
+            stage.windows());
     stages.set(stages.indexOf(stage), extended);
     codeByStage.computeIfPresent(
         stage.name(),

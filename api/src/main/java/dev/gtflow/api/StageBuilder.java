@@ -8,6 +8,7 @@ import dev.gtflow.api.internal.graph.SourceKeyRule;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.graph.StateSpec;
+import dev.gtflow.api.internal.graph.WindowSpec;
 import dev.gtflow.api.internal.plan.StageCode;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.KeyedContext;
@@ -32,6 +33,7 @@ final class StageBuilder {
   private final List<Function<?, ?>> keySelectors = new ArrayList<>();
   private Optional<Key<?>> key = Optional.empty();
   private SourceKeyRule keyRule = SourceKeyRule.NONE;
+  private Optional<WindowSpec> windows = Optional.empty();
 
   StageBuilder(Pipeline pipeline, String name, StageKind kind) {
     this.pipeline = pipeline;
@@ -46,6 +48,11 @@ final class StageBuilder {
 
   StageBuilder setKeyRule(SourceKeyRule rule) {
     keyRule = rule;
+    return this;
+  }
+
+  StageBuilder setWindows(WindowSpec spec) {
+    windows = Optional.of(spec);
     return this;
   }
 
@@ -105,7 +112,8 @@ final class StageBuilder {
             keyRule,
             List.copyOf(inputPorts),
             outputPorts,
-            states);
+            states,
+            windows);
     StageCode code =
         new StageCode(
             inputFlows.stream().map(flow -> eraseCodec(flow.getCodec())).toList(),

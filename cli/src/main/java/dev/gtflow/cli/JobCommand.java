@@ -87,6 +87,11 @@ final class JobCommand {
                   "Allows other key selectors and windows. Stored state stays where it is.")
           boolean allowsRegrouping,
       @Option(
+              names = "--keys-unchanged",
+              description =
+                  "States that no key with state changes, where samples cannot show that.")
+          boolean areKeysUnchanged,
+      @Option(
               names = "--rename",
               paramLabel = "OLD=NEW",
               description = "The new name of STAGE, STAGE/STATE, Record.field or Enum.CONSTANT.")
@@ -119,6 +124,8 @@ final class JobCommand {
     }
     if (allowsRegrouping) {
       options = options.withRegrouping();
+    } else if (areKeysUnchanged) {
+      options = options.withUnchangedKeys();
     }
     Optional<Bytes> content = jar.hasJar() ? Optional.of(jar.readJar()) : Optional.empty();
     try {

@@ -66,7 +66,8 @@ class SourceTypeCheckerTest {
             Optional.of(new Migration(1, MigrationRules.NONE, List.of())),
             true,
             true,
-            false);
+            false,
+            List.of());
     var change =
         new Reconfiguration(
             1,

@@ -23,6 +23,7 @@ import dev.gtflow.runtime.route.RouteService;
 import dev.gtflow.runtime.sink.SinkPlugin;
 import dev.gtflow.runtime.source.SourcePlugin;
 import dev.gtflow.runtime.spec.JobDefinitions;
+import dev.gtflow.runtime.upgrade.SourceSamplePlugin;
 import dev.gtflow.server.admin.AdminContext;
 import dev.gtflow.server.admin.AdminService;
 import dev.gtflow.server.admin.NodeDrain;
@@ -120,6 +121,7 @@ public final class Node {
             codeCache,
             List.of(
                 new SourcePlugin(services, settings.source()),
+                new SourceSamplePlugin(services),
                 new SinkPlugin(services, settings.sink()),
                 new BookmarkPlugin(messenger, environment.getMemoryBudget()),
                 new RelayPlugin(

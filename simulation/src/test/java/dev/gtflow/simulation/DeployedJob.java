@@ -91,11 +91,13 @@ final class DeployedJob {
   }
 
   CompletableFuture<Void> startUpgrade(Map<String, String> parameters) {
-    return admin.upgradeJob(NAME, JAR, new UpgradeOptions(parameters, Map.of(), false));
+    return KeyStatements.upgradeWithUnchangedKeys(
+        new UpgradeOptions(parameters, Map.of(), false),
+        options -> admin.upgradeJob(NAME, JAR, options));
   }
 
   CompletableFuture<Void> startUpgrade(UpgradeOptions options) {
-    return admin.upgradeJob(NAME, options);
+    return KeyStatements.upgradeWithUnchangedKeys(options, sent -> admin.upgradeJob(NAME, sent));
   }
 
   /**
@@ -135,7 +137,7 @@ final class DeployedJob {
   }
 
   CompletableFuture<Void> startUpgradeWithDataLoss(Map<String, String> parameters) {
-    return admin.upgradeJob(NAME, new UpgradeOptions(parameters, Map.of(), false).withDataLoss());
+    return startUpgrade(new UpgradeOptions(parameters, Map.of(), false).withDataLoss());
   }
 
   CompletableFuture<Void> startRepartition(

@@ -13,10 +13,14 @@ import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.api.internal.plan.PlanOptions;
 import dev.gtflow.api.internal.plan.Planner;
+import dev.gtflow.api.internal.plan.StateConflict;
 import dev.gtflow.api.operator.MetricCounter;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.runtime.chain.ChainEnvironment;
 import dev.gtflow.runtime.chain.ChainOutput;
 import dev.gtflow.runtime.chain.StateMigration;
+import dev.gtflow.runtime.upgrade.SourceSample;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -49,6 +53,7 @@ final class JobExecution {
   private final Map<Record, RecordQueue> queuesByRoute = new HashMap<>();
   private final List<RecordQueue> pendingQueues = new ArrayList<>();
   private final Map<String, List<byte[]>> recordsBySink = new HashMap<>();
+  private final Map<String, SourceSample> samplesBySource = new HashMap<>();
   private long timeMillis = START_TIME_MILLIS;
 
   /** Every start of a task calls {@code jobLoader}, so no object of the job's code survives it. */
@@ -87,8 +92,12 @@ final class JobExecution {
 
   /** Takes over the state, sink records and time of {@code previous}, which must be idle. */
   void migrateFrom(
-      JobExecution previous, MigrationRules rules, boolean convertsState, boolean checksGrouping) {
+      JobExecution previous,
+      MigrationRules rules,
+      boolean convertsState,
+      List<StateConflict> conflicts) {
     timeMillis = previous.timeMillis;
+    samplesBySource.putAll(previous.samplesBySource);
     for (ChainPlan chain : plan.chains()) {
       for (int partition = 0; partition < chain.partitionCount(); partition++) {
         RestartingTask task = getTasks(chain.groupId()).get(partition);
@@ -101,7 +110,7 @@ final class JobExecution {
             }
           }
         }
-        task.checkUpgrade(previous.plan.graph(), checksGrouping);
+        task.checkUpgrade(conflicts);
         task.writeSnapshot();
       }
       for (Stage sink : chain.getSinks()) {
@@ -125,7 +134,22 @@ final class JobExecution {
     }
   }
 
+  long getTimeMillis() {
+    return timeMillis;
+  }
+
+  Map<String, List<Bytes>> collectSamples() {
+    Map<String, List<Bytes>> records = new HashMap<>();
+    samplesBySource.forEach((name, sample) -> records.put(name, sample.listRecords()));
+    return records;
+  }
+
   void addSourceRecord(String sourceName, byte @Nullable [] key, byte[] record) {
+    WireWriter batch = new WireWriter();
+    batch.writeBytes(new Bytes(record, 0, record.length));
+    samplesBySource
+        .computeIfAbsent(sourceName, name -> new SourceSample())
+        .sampleBatch(batch.toBytes(), 1);
     List<RestartingTask> tasks = getTasks(plan.getChainOf(sourceName).groupId());
     int partition =
         key == null

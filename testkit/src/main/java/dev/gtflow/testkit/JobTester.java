@@ -20,8 +20,11 @@ import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.api.internal.plan.MigrationChecker;
 import dev.gtflow.api.internal.plan.PlanOptions;
 import dev.gtflow.api.internal.plan.Planner;
+import dev.gtflow.api.internal.plan.StateConflict;
 import dev.gtflow.api.internal.plan.TaskLayouts;
 import dev.gtflow.protocol.admin.UpgradeOptions;
+import dev.gtflow.runtime.upgrade.CodeChange;
+import dev.gtflow.runtime.upgrade.GroupingCheck;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -41,25 +44,35 @@ public final class JobTester {
   /** Upgrades are judged as for a deployment without options on a cluster of three nodes. */
   private static final int DEFAULT_PARTITION_COUNT = 3;
 
+  /** The code of a run. {@code loader} builds it anew at each call. */
+  private record Version(
+      Supplier<LoadedJob> loader, Class<?> jobClass, Map<String, String> parameters) {
+    static Version of(Job job, Map<String, String> parameters) {
+      return new Version(() -> Jobs.build(job, parameters), job.getClass(), parameters);
+    }
+  }
+
   private final long seed;
   private long deploymentId;
+  private Version version;
   private JobGraph graph;
   private JobExecution execution;
 
   /** Starts one run. Throws {@link JobRejectedException} if the job is ill-typed. */
   public JobTester(Job job, Map<String, String> parameters, long seed) throws JobRejectedException {
-    this(() -> Jobs.build(job, parameters), null, seed);
+    this(Version.of(job, parameters), null, seed);
   }
 
   /** Starts a run whose plan has {@code options}, or random ones if that is null. */
   JobTester(LoadedJob job, @Nullable PlanOptions options, long seed) {
-    this(() -> job, options, seed);
+    this(new Version(() -> job, Job.class, Map.of()), options, seed);
   }
 
-  private JobTester(Supplier<LoadedJob> jobLoader, @Nullable PlanOptions options, long seed) {
+  private JobTester(Version version, @Nullable PlanOptions options, long seed) {
     this.seed = seed;
-    this.graph = jobLoader.get().graph();
-    this.execution = new JobExecution(jobLoader, options, seed, deploymentId);
+    this.version = version;
+    this.graph = version.loader.get().graph();
+    this.execution = new JobExecution(version.loader, options, seed, deploymentId);
   }
 
   /** Runs {@code test} with 20 seeds. A failure names its seed. */
@@ -129,12 +142,13 @@ public final class JobTester {
   }
 
   /**
-   * Takes the parameters, renames, defaults and the permissions to lose data and to regroup from
-   * {@code options}.
+   * Takes the parameters, renames, defaults, the permission to lose data and the statement about
+   * keys from {@code options}.
    */
   public void upgradeJob(Job job, UpgradeOptions options) {
     flush();
-    LoadedJob loaded = Jobs.build(job, options.selectJobParameters());
+    Version next = Version.of(job, options.parameters());
+    LoadedJob loaded = next.loader.get();
     MigrationRules rules = new MigrationRules(options.renames(), options.defaults());
     List<String> losses = MigrationChecker.checkMigration(graph, loaded.graph(), rules);
     if (!losses.isEmpty() && !options.allowsDataLoss()) {
@@ -148,10 +162,9 @@ public final class JobTester {
                 Planner.createPlan(loaded.graph(), defaults),
                 rules)
             .isEmpty();
-    JobExecution upgraded =
-        new JobExecution(
-            () -> Jobs.build(job, options.selectJobParameters()), null, seed, ++deploymentId);
-    upgraded.migrateFrom(execution, rules, isMigration, !options.allowsRegrouping());
+    JobExecution upgraded = new JobExecution(next.loader, null, seed, ++deploymentId);
+    upgraded.migrateFrom(execution, rules, isMigration, findConflicts(next, rules, options));
+    version = next;
     graph = loaded.graph();
     execution = upgraded;
   }
@@ -175,6 +188,27 @@ public final class JobTester {
     return execution.getSinkRecords(sinkName).stream()
         .map(record -> Codecs.normalize(codec).decode(record, 0, record.length))
         .toList();
+  }
+
+  /** A test has no jars, so two jobs count as the same code if they have the same class. */
+  private List<StateConflict> findConflicts(
+      Version next, MigrationRules rules, UpgradeOptions options) {
+    if (options.allowsRegrouping()) {
+      return List.of();
+    }
+    CodeChange change =
+        new CodeChange(
+            version.parameters,
+            next.parameters,
+            classNames -> version.jobClass.equals(next.jobClass),
+            List.of());
+    return new GroupingCheck(graph, next.loader.get(), rules, options.areKeysUnchanged())
+        .compareVersions(
+            version.loader.get(),
+            execution.collectSamples(),
+            change,
+            execution.getTimeMillis(),
+            () -> true);
   }
 
   private void queueLines(String sourceName, SourceKeyRule rule, List<Text> lines) {

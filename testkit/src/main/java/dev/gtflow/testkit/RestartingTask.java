@@ -5,21 +5,19 @@ import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.graph.JobRejectedException;
 import dev.gtflow.api.internal.evolution.MigrationRules;
-import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.LoadedJob;
+import dev.gtflow.api.internal.plan.StateConflict;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.chain.ChainEnvironment;
 import dev.gtflow.runtime.chain.ChainInput;
+import dev.gtflow.runtime.chain.IsolatedStage;
 import dev.gtflow.runtime.chain.OperatorChain;
 import dev.gtflow.runtime.chain.StageFailure;
 import dev.gtflow.runtime.chain.StateMigration;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.state.KeyedStore;
-import dev.gtflow.runtime.state.SpillFile;
-import dev.gtflow.runtime.state.StateMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -94,10 +92,9 @@ final class RestartingTask {
     store.finishReplay();
   }
 
-  void checkUpgrade(JobGraph oldGraph, boolean checksGrouping) {
-    chain.convertKeySamples(oldGraph);
+  void checkUpgrade(List<StateConflict> conflicts) {
     try {
-      chain.finishRestore(checksGrouping);
+      chain.finishRestore(conflicts);
       chain.checkAddedProducers();
     } catch (StageFailure e) {
       throw new JobRejectedException(List.of(String.valueOf(e.getMessage())));
@@ -120,13 +117,7 @@ final class RestartingTask {
   }
 
   private KeyedStore createStore() {
-    KeyedStore created =
-        new KeyedStore(
-            new StateMemory(Long.MAX_VALUE),
-            new SpillFile(new FullDisk(), "spill"),
-            random.nextLong());
-    created.setFormatLevelSource(() -> FormatLevel.CURRENT);
-    return created;
+    return IsolatedStage.createStore(random.nextLong());
   }
 
   private void finishStep() {
@@ -160,7 +151,7 @@ final class RestartingTask {
     chain = chainFactory.apply(store);
     sections.forEach(store::restoreSection);
     store.finishReplay();
-    chain.finishRestore(/* checksGrouping= */ false);
+    chain.finishRestore(List.of());
     snapshotStartIndex = 0;
   }
 }

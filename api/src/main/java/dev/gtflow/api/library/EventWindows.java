@@ -1,5 +1,6 @@
 package dev.gtflow.api.library;
 
+import dev.gtflow.api.internal.graph.WindowSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -19,14 +20,14 @@ public final class EventWindows {
 
   private final LongUnaryOperator endFunction;
   private final LongUnaryOperator nextStartFunction;
-  private final String description;
+  private final WindowSpec spec;
 
   private EventWindows(
-      String description,
+      WindowSpec spec,
       LongUnaryOperator startFunction,
       LongUnaryOperator endFunction,
       LongUnaryOperator nextStartFunction) {
-    this.description = description;
+    this.spec = spec;
     this.startFunction = startFunction;
     this.endFunction = endFunction;
     this.nextStartFunction = nextStartFunction;
@@ -46,7 +47,7 @@ public final class EventWindows {
           "size %s must be from 1 to %d times hop %s".formatted(size, MAX_WINDOWS_PER_RECORD, hop));
     }
     return new EventWindows(
-        "%s every %s".formatted(size, hop),
+        WindowSpec.ofFixed(sizeMillis, hopMillis),
         time -> time - Math.floorMod(time, hopMillis),
         start -> Math.addExact(start, sizeMillis),
         start -> start + hopMillis);
@@ -77,9 +78,14 @@ public final class EventWindows {
     return nextStartFunction.applyAsLong(startMillis);
   }
 
+  /** Returns the definition that an upgrade compares. */
+  public WindowSpec toSpec() {
+    return spec;
+  }
+
   @Override
   public String toString() {
-    return description;
+    return spec.toString();
   }
 
   private static EventWindows ofCalendar(
@@ -89,7 +95,8 @@ public final class EventWindows {
     ToLongFunction<LocalDate> toMillis = date -> date.atStartOfDay(zone).toInstant().toEpochMilli();
     LongUnaryOperator toEnd = time -> toMillis.applyAsLong(toDate.apply(time).plus(1, unit));
     return new EventWindows(
-        "%s in %s".formatted(unit.name(), zone),
+        WindowSpec.ofCalendar(
+            unit == ChronoUnit.DAYS ? WindowSpec.Kind.DAYS : WindowSpec.Kind.MONTHS, zone),
         time -> {
           // A clock that is set back across midnight returns to a date whose window has ended.
           long end = toEnd.applyAsLong(time);

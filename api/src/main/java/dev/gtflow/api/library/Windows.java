@@ -1,5 +1,6 @@
 package dev.gtflow.api.library;
 
+import dev.gtflow.api.internal.graph.WindowSpec;
 import java.time.Duration;
 import java.util.function.ToLongFunction;
 
@@ -38,6 +39,13 @@ public final class Windows<T> {
   public static <T> Windows<T> ofSessions(
       ToLongFunction<? super T> timeMillis, Duration gap, Duration idleTimeout) {
     return new Windows<>(timeMillis, Duration.ofMillis(1), gap, idleTimeout);
+  }
+
+  /** Returns the definition that an upgrade compares. The idle timeout is no part of it. */
+  public WindowSpec toSpec() {
+    return alignmentMillis == lengthMillis
+        ? WindowSpec.ofFixed(lengthMillis, lengthMillis)
+        : WindowSpec.ofSessions(lengthMillis);
   }
 
   /** Returns the start of the window that {@code record} would have alone. Overlaps merge. */

@@ -31,7 +31,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
@@ -104,39 +103,19 @@ public final class AdminClient {
 
   /** Replaces a job's code and keeps its state. A refusal leaves the job untouched. */
   public CompletableFuture<Void> upgradeJob(String name, Bytes jar, UpgradeOptions options) {
-    return runUpgrade(
-        name,
-        options,
-        (job, sent) ->
-            runWithJar(jar, operationId -> new UpgradeJob(operationId, job, true, sent)));
+    return findJob(name)
+        .thenCompose(
+            job -> runWithJar(jar, operationId -> new UpgradeJob(operationId, job, true, options)));
   }
 
   /** Changes a job's parameters or retention, and keeps its jar. */
   public CompletableFuture<Void> upgradeJob(String name, UpgradeOptions options) {
-    return runUpgrade(
-        name,
-        options,
-        (job, sent) ->
-            runOperation(
-                CHANGE_TIMEOUT, operationId -> new UpgradeJob(operationId, job, false, sent)));
-  }
-
-  private CompletableFuture<Void> runUpgrade(
-      String name,
-      UpgradeOptions options,
-      BiFunction<JobVersion, UpgradeOptions, CompletableFuture<Void>> attempt) {
     return findJob(name)
         .thenCompose(
             job ->
-                attempt
-                    .apply(job, options)
-                    .exceptionallyCompose(
-                        cause ->
-                            options
-                                .findFallback(
-                                    String.valueOf(RequestException.from(cause).getMessage()))
-                                .map(fallback -> attempt.apply(job, fallback))
-                                .orElseGet(() -> CompletableFuture.failedFuture(cause))));
+                runOperation(
+                    CHANGE_TIMEOUT,
+                    operationId -> new UpgradeJob(operationId, job, false, options)));
   }
 
   /** Completes when the job has committed the output of all input acknowledged so far. */

@@ -2,7 +2,6 @@ package dev.gtflow.protocol.admin;
 
 import java.util.Collections;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -12,6 +11,7 @@ import java.util.TreeMap;
  * @param allowsDataLoss whether state, fields, sinks or old sink records may be deleted
  * @param allowsMixedVersions whether the new code may get the records of a channel that cannot
  *     drain
+ * @param keyStatement what the user knows about the keys and windows of the new code
  * @param isDryRun whether the upgrade is only checked
  * @param renames new names by STAGE, STAGE/STATE, Record.field or Enum.CONSTANT
  * @param defaults the values of added fields, by Record.field
@@ -22,13 +22,20 @@ public record UpgradeOptions(
     boolean isReset,
     boolean allowsDataLoss,
     boolean allowsMixedVersions,
+    KeyStatement keyStatement,
     boolean isDryRun,
     Map<String, String> renames,
     Map<String, String> defaults) {
   public static final UpgradeOptions DEFAULT = new UpgradeOptions(Map.of(), Map.of(), false);
 
-  /** A client's message cannot get a new component, so this option travels as a parameter. */
-  private static final String REGROUPING_PARAMETER = "gtflow.allow-regrouping";
+  /** Replaces what the upgrade cannot decide from samples. */
+  public enum KeyStatement {
+    NONE,
+    /** No key that has state changes. A sample that shows otherwise still refuses the upgrade. */
+    KEYS_UNCHANGED,
+    /** Records may get other keys or windows than those of their stored state. */
+    REGROUPING_ALLOWED
+  }
 
   public UpgradeOptions {
     parameters = Collections.unmodifiableMap(new TreeMap<>(parameters));
@@ -40,61 +47,51 @@ public record UpgradeOptions(
     this(parameters, retentionMillis, isReset, false, false, false, Map.of(), Map.of());
   }
 
-  public UpgradeOptions withDataLoss() {
-    return new UpgradeOptions(
+  public UpgradeOptions(
+      Map<String, String> parameters,
+      Map<String, Long> retentionMillis,
+      boolean isReset,
+      boolean allowsDataLoss,
+      boolean allowsMixedVersions,
+      boolean isDryRun,
+      Map<String, String> renames,
+      Map<String, String> defaults) {
+    this(
         parameters,
-        retentionMillis,
-        isReset,
-        true,
-        allowsMixedVersions,
-        isDryRun,
-        renames,
-        defaults);
-  }
-
-  public UpgradeOptions withMixedVersions() {
-    return new UpgradeOptions(
-        parameters, retentionMillis, isReset, allowsDataLoss, true, isDryRun, renames, defaults);
-  }
-
-  /** Allows code that gives records other keys or windows than those of their stored state. */
-  public UpgradeOptions withRegrouping() {
-    Map<String, String> extended = new TreeMap<>(parameters);
-    extended.put(REGROUPING_PARAMETER, "true");
-    return withParameters(extended);
-  }
-
-  /**
-   * Returns the options to repeat with, if {@code refusal} is that of a release which allows every
-   * regrouping.
-   */
-  public Optional<UpgradeOptions> findFallback(String refusal) {
-    return allowsRegrouping() && refusal.contains("no parameter \"" + REGROUPING_PARAMETER + "\"")
-        ? Optional.of(withParameters(selectJobParameters()))
-        : Optional.empty();
-  }
-
-  private UpgradeOptions withParameters(Map<String, String> newParameters) {
-    return new UpgradeOptions(
-        newParameters,
         retentionMillis,
         isReset,
         allowsDataLoss,
         allowsMixedVersions,
+        KeyStatement.NONE,
         isDryRun,
         renames,
         defaults);
   }
 
-  public boolean allowsRegrouping() {
-    return Boolean.parseBoolean(parameters.get(REGROUPING_PARAMETER));
+  public UpgradeOptions withDataLoss() {
+    return withConsent(true, allowsMixedVersions, keyStatement);
   }
 
-  /** Returns the parameters that the upgraded job keeps. */
-  public Map<String, String> selectJobParameters() {
-    Map<String, String> selected = new TreeMap<>(parameters);
-    selected.remove(REGROUPING_PARAMETER);
-    return selected;
+  public UpgradeOptions withMixedVersions() {
+    return withConsent(allowsDataLoss, true, keyStatement);
+  }
+
+  /** See {@link KeyStatement#REGROUPING_ALLOWED}. */
+  public UpgradeOptions withRegrouping() {
+    return withConsent(allowsDataLoss, allowsMixedVersions, KeyStatement.REGROUPING_ALLOWED);
+  }
+
+  /** See {@link KeyStatement#KEYS_UNCHANGED}. */
+  public UpgradeOptions withUnchangedKeys() {
+    return withConsent(allowsDataLoss, allowsMixedVersions, KeyStatement.KEYS_UNCHANGED);
+  }
+
+  public boolean allowsRegrouping() {
+    return keyStatement == KeyStatement.REGROUPING_ALLOWED;
+  }
+
+  public boolean areKeysUnchanged() {
+    return keyStatement == KeyStatement.KEYS_UNCHANGED;
   }
 
   public UpgradeOptions withRules(Map<String, String> newRenames, Map<String, String> newDefaults) {
@@ -104,8 +101,23 @@ public record UpgradeOptions(
         isReset,
         allowsDataLoss,
         allowsMixedVersions,
+        keyStatement,
         isDryRun,
         newRenames,
         newDefaults);
+  }
+
+  private UpgradeOptions withConsent(
+      boolean toDataLoss, boolean toMixedVersions, KeyStatement statement) {
+    return new UpgradeOptions(
+        parameters,
+        retentionMillis,
+        isReset,
+        toDataLoss,
+        toMixedVersions,
+        statement,
+        isDryRun,
+        renames,
+        defaults);
   }
 }

@@ -23,7 +23,6 @@ final class Invocation {
   final KeyedStore store;
   final HashRange hashRange;
   final KeySampler keySampler = new KeySampler();
-  final KeySamples keySamples;
 
   /** The keys of the batch that a keyed stage on the call stack is processing, if any. */
   private Object @Nullable [] activeKeys;
@@ -63,7 +62,6 @@ final class Invocation {
     this.store = store;
     this.partition = partition;
     this.hashRange = hashRange;
-    keySamples = new KeySamples(store);
     store.setStringKeySource(this::findStringKey);
   }
 
@@ -185,14 +183,11 @@ final class Invocation {
     }
   }
 
-  /** Selects the state of the active key, and returns whether the key is new. */
-  boolean selectKey(Text encodedKey) {
-    boolean isNew =
-        store.selectKey(encodedKey.getArray(), encodedKey.getOffset(), encodedKey.getLength());
-    if (isNew) {
+  /** Selects the state of the active key. */
+  void selectKey(Text encodedKey) {
+    if (store.selectKey(encodedKey.getArray(), encodedKey.getOffset(), encodedKey.getLength())) {
       requireValidKey(getActiveKey(), encodedKey);
     }
-    return isNew;
   }
 
   /** Throws, without any effect, if a stage could not process a record with {@code key} now. */

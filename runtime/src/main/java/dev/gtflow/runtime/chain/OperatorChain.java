@@ -9,7 +9,6 @@ import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.internal.compile.ClassCopier;
 import dev.gtflow.api.internal.eventtime.EventCodec;
 import dev.gtflow.api.internal.graph.Channel;
-import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.graph.StateSpec;
@@ -23,6 +22,7 @@ import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.api.internal.plan.OrderOrigins;
 import dev.gtflow.api.internal.plan.Routing;
 import dev.gtflow.api.internal.plan.StageCode;
+import dev.gtflow.api.internal.plan.StateConflict;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.Operator;
 import dev.gtflow.protocol.admin.EventTimeProgress;
@@ -70,7 +70,7 @@ public final class OperatorChain {
   private final ChainEnvironment environment;
   private final Invocation invocation;
   private final LeakDetector leakDetector;
-  private final WindowDefinitions windowDefinitions;
+  private final Regroupings regroupings;
   private final Map<String, Object> operatorsByStage = new LinkedHashMap<>();
   private final Map<String, StageRunner> runnersByStage = new LinkedHashMap<>();
   private final Map<String, Set<ChainOutput>> reachableOutputsByStage = new HashMap<>();
@@ -109,7 +109,7 @@ public final class OperatorChain {
       addStage(chain.stages().get(index));
     }
     chain.getStageNames().forEach(this::addUpstreamNames);
-    windowDefinitions = new WindowDefinitions(store, operatorsByStage);
+    regroupings = new Regroupings(store, operatorsByStage.values());
     marks =
         plan.graph().stages().stream().anyMatch(stage -> stage.kind() == StageKind.PROGRESS)
             ? new MarkTracker(
@@ -258,33 +258,13 @@ public final class OperatorChain {
     }
   }
 
-  /** Must follow the import of unconverted state from the tasks of {@code oldGraph}. */
-  public void convertKeySamples(JobGraph oldGraph) {
-    invocation.keySamples.convertSamples(oldGraph);
-  }
-
   /**
-   * Must follow the replay of the store. With {@code checksGrouping}, it throws a {@link
-   * StageFailure} if this code gives records other keys or windows than those of their state.
+   * Must follow the replay of the store. Throws a {@link StageFailure} if that has state to which
+   * one of an upgrade's {@code conflicts} applies.
    */
-  public void finishRestore(boolean checksGrouping) {
-    Optional<String> changedKey = invocation.keySamples.loadSamples();
-    windowDefinitions.discardForeignEntries();
-    if (checksGrouping) {
-      changedKey
-          .or(windowDefinitions::findChange)
-          .ifPresent(
-              change -> {
-                throw StageFailure.createRefusal(
-                    change,
-                    "Undo that change, or pass --allow-regrouping: the state then stays where it is, and the new keys or windows start empty");
-              });
-    }
-    if (windowDefinitions.tryAddRegroupingId(environment.getRegroupingId())
-        || changedKey.isPresent()) {
-      windowDefinitions.recordRegrouping();
-    }
-    windowDefinitions.markObsoleteResults(invocation);
+  public void finishRestore(List<StateConflict> conflicts) {
+    StateConflicts.checkConflicts(conflicts, chain, invocation.store);
+    regroupings.finishRestore(environment.getRegroupingId(), invocation);
   }
 
   /** Throws a {@link StageFailure} if an event that an upgrade moves here has a final time. */
@@ -336,7 +316,7 @@ public final class OperatorChain {
 
   /** Continues a bounded number of yielded invocations, and returns whether it continued any. */
   public boolean runResumptions() {
-    windowDefinitions.storeIfWritable();
+
     boolean hasRun = runCallbacks((stageName, runner) -> runner.tryResume());
     MarkTracker tracker = marks;
     if (tracker != null && (hasRun || tracker.hasWork())) {

@@ -20,8 +20,7 @@ final class SharedEntryMigration {
   private record StagePair(Stage from, Stage to, List<ValueConverter> inputConverters) {}
 
   private final SharedColumn eventTimeEntries;
-  private final SharedColumn samples;
-  private final SharedColumn windowDefinitions;
+
   private final SharedColumn regroupings;
   private final KeyedStore target;
   private final MigrationRules rules;
@@ -29,11 +28,8 @@ final class SharedEntryMigration {
 
   SharedEntryMigration(KeyedStore source, KeyedStore target, MigrationRules rules) {
     eventTimeEntries = source.createSharedEntries(MarkTracker.COLUMN_NAME);
-    samples = source.getInternalColumns().createSharedEntries(KeySamples.COLUMN_NAME);
-    windowDefinitions =
-        source.getInternalColumns().createSharedEntries(WindowDefinitions.COLUMN_NAME);
-    regroupings =
-        source.getInternalColumns().createSharedEntries(WindowDefinitions.REGROUPINGS_COLUMN_NAME);
+    Regroupings.createObsoleteColumns(source);
+    regroupings = source.getInternalColumns().createSharedEntries(Regroupings.COLUMN_NAME);
     this.target = target;
     this.rules = rules;
   }
@@ -63,30 +59,14 @@ final class SharedEntryMigration {
       }
       afterEntry.run();
     }
-    samples
-        .copyEntries()
-        .forEach(
-            (name, schemaHash) -> convertSample(KeySamples.Sample.decodeName(name), schemaHash));
     regroupings
         .copyEntries()
         .forEach(
             (name, endMillis) ->
                 target
                     .getInternalColumns()
-                    .getSharedEntries(WindowDefinitions.REGROUPINGS_COLUMN_NAME)
+                    .getSharedEntries(Regroupings.COLUMN_NAME)
                     .setEntry(name, endMillis));
-    windowDefinitions
-        .copyEntries()
-        .forEach(
-            (stageName, fingerprint) -> {
-              StagePair pair = pairsByOldName.get(stageName.toString());
-              if (pair != null) {
-                target
-                    .getInternalColumns()
-                    .getSharedEntries(WindowDefinitions.COLUMN_NAME)
-                    .setEntry(Text.of(pair.to.name()), fingerprint);
-              }
-            });
   }
 
   /** Drops the marks of channels, which the new senders state again. */
@@ -110,26 +90,7 @@ final class SharedEntryMigration {
                     : entry.row()));
   }
 
-  private void convertSample(KeySamples.Sample sample, long schemaHash) {
-    StagePair pair = pairsByOldName.get(sample.stageName());
-    int index = sample.inputIndex();
-    if (pair == null
-        || index >= pair.inputConverters.size()
-        || schemaHash != KeySamples.hashSchema(getInputSchema(pair.from, index))) {
-      return;
-    }
-    Schema schema = getInputSchema(pair.to, index);
-    sample
-        .convertRecord(pair.to.name(), getInputSchema(pair.from, index), schema, rules)
-        .ifPresent(
-            converted ->
-                target
-                    .getInternalColumns()
-                    .getSharedEntries(KeySamples.COLUMN_NAME)
-                    .setEntry(converted.encodeName(), KeySamples.hashSchema(schema)));
-  }
-
-  static Schema getInputSchema(Stage stage, int inputIndex) {
+  private static Schema getInputSchema(Stage stage, int inputIndex) {
     return stage.inputs().get(inputIndex).requiredType().element();
   }
 }

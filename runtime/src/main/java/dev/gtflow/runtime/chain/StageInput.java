@@ -27,7 +27,6 @@ final class StageInput implements BufferedEmitter {
   private final @Nullable Function<Object, Object> keySelector;
   private final @Nullable Codec<Object> keyCodec;
 
-  private final KeySamples.@Nullable Input samples;
   private final boolean hasStringKeys;
 
   /** Replaced at each flush: under G1, each store into an old array would take a memory fence. */
@@ -47,7 +46,6 @@ final class StageInput implements BufferedEmitter {
     keyCodec = code.keyCodec();
     hasStringKeys = Codecs.STRING.equals((Codec<?>) keyCodec);
     keySelector = keyCodec == null ? null : code.keySelectors().get(inputIndex);
-    samples = keyCodec == null ? null : invocation.keySamples.getInput(stageName, inputIndex, code);
   }
 
   @Override
@@ -84,7 +82,7 @@ final class StageInput implements BufferedEmitter {
     Object[] keys = extractKeys(count, keySelector, keyCodec, prefetcher);
     prefetcher.prefetchRows(count);
     processRecords(keys, keyCodec, prefetcher);
-    Objects.requireNonNull(samples).sampleBatch(records, keys);
+
     // Records may be views that keep their whole input batch in memory.
     records = new Object[Math.min(KeyPrefetcher.BATCH_SIZE, MIN_CAPACITY + 2 * count)];
   }
@@ -121,10 +119,7 @@ final class StageInput implements BufferedEmitter {
       try {
         invocation.activeKeyIndex = index;
         if (!prefetcher.trySelectKey(index)) {
-          Text encodedKey = invocation.encodeKey(keys[index], codec);
-          if (invocation.selectKey(encodedKey)) {
-            Objects.requireNonNull(samples).examineNewKey(index, encodedKey);
-          }
+          invocation.selectKey(invocation.encodeKey(keys[index], codec));
         }
         operator.process(records[index]);
       } catch (Exception | Error e) {

@@ -117,7 +117,6 @@ public final class StateImport {
     }
     return imported
         .thenRun(store::finishReplay)
-        .thenRun(() -> operators.convertKeySamples(definition.plan().graph()))
         .thenRun(() -> reroutedMillisByStage.forEach(operators::checkReroutedEvent));
   }
 
@@ -208,7 +207,9 @@ public final class StateImport {
 
   /** These sections stay with the retired task. */
   private static boolean isEndpointSection(String name) {
-    return name.startsWith("source/") || name.startsWith("sink/");
+    return name.startsWith("source/")
+        || name.startsWith(SectionNames.SOURCE_SAMPLE_PREFIX)
+        || name.startsWith("sink/");
   }
 
   /** Running tasks may exceed the limit slightly, and their state must still be able to move. */

@@ -3,8 +3,10 @@ package dev.gtflow.runtime.spec;
 import dev.gtflow.api.internal.plan.CarriedChannels;
 import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.api.internal.plan.Reconfiguration;
+import dev.gtflow.api.internal.plan.StateConflict;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -12,14 +14,14 @@ import java.util.Set;
  *
  * @param carriedChannelNames the channels whose input goes to the {@link InputBacklog}
  * @param processesCarriedInput false if the old code may fail on that input
- * @param checksGrouping whether the task refuses code that gives records other keys or windows
+ * @param conflicts the state on which the task refuses an upgrade
  */
 public record TaskPhase(
     long jobVersion,
     JobState state,
     Set<String> carriedChannelNames,
     boolean processesCarriedInput,
-    boolean checksGrouping) {
+    List<StateConflict> conflicts) {
   public static TaskPhase of(JobInfo job) {
     if (job.state() == JobState.QUIESCING) {
       JobDefinition definition = JobDefinitions.decodeDefinition(job);
@@ -30,17 +32,18 @@ public record TaskPhase(
             job.state(),
             CarriedChannels.listNames(definition.plan(), change),
             change.upgrade().isEmpty(),
-            false);
+            List.of());
       }
     }
-    boolean checksGrouping =
+    List<StateConflict> conflicts =
         job.state() == JobState.IMPORTING
-            && JobDefinitions.decodeDefinition(job)
+            ? JobDefinitions.decodeDefinition(job)
                 .reconfiguration()
                 .flatMap(Reconfiguration::upgrade)
-                .filter(Reconfiguration.Upgrade::checksGrouping)
-                .isPresent();
-    return new TaskPhase(job.version(), job.state(), Set.of(), true, checksGrouping);
+                .map(Reconfiguration.Upgrade::conflicts)
+                .orElse(List.of())
+            : List.of();
+    return new TaskPhase(job.version(), job.state(), Set.of(), true, conflicts);
   }
 
   /** Returns whether sources and timers run. */

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The batches of one source or inbound channel that the operator chain has not consumed. */
@@ -34,6 +35,7 @@ final class BatchQueue implements InputQueue {
   private int consumedBytes;
   private long queuedBytes;
   private @Nullable IntConsumer senderListener;
+  private ObjIntConsumer<Bytes> processedListener = (records, recordCount) -> {};
 
   @Override
   public void submit(Bytes batch, ProgressListener listener) {
@@ -56,6 +58,11 @@ final class BatchQueue implements InputQueue {
           .computeIfAbsent(senderId, unused -> new ArrayDeque<>())
           .add(batches.removeLast());
     }
+  }
+
+  @Override
+  public void setProcessedListener(ObjIntConsumer<Bytes> listener) {
+    processedListener = listener;
   }
 
   @Override
@@ -88,6 +95,7 @@ final class BatchQueue implements InputQueue {
 
   /** Removes a processed prefix of {@link #peekRecords}, and reports it to its submitters. */
   void consume(int byteCount, int recordCount) {
+    processedListener.accept(headRecords, recordCount);
     int headBytes = headRecords.length() - byteCount;
     headRecords = headBytes == 0 ? Bytes.EMPTY : headRecords.slice(byteCount, headBytes);
     int remainingCount = recordCount;

@@ -2,6 +2,7 @@ package dev.gtflow.runtime.task;
 
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.function.LongSupplier;
+import java.util.function.ObjIntConsumer;
 
 /**
  * The record batches waiting for one input of the operator chain, in arrival order. The submitter
@@ -39,6 +40,11 @@ public interface InputQueue {
 
   /** Sets the estimate of how long input that no producer can report has waited. */
   default void setUnreportedWait(LongSupplier waitNanos) {}
+
+  /**
+   * Sets a listener that gets records, and the count of those at their start that are processed.
+   */
+  void setProcessedListener(ObjIntConsumer<Bytes> listener);
 
   /** Returns the number of submitted bytes that are not yet processed. */
   long getQueuedBytes();

@@ -87,7 +87,7 @@ final class InputSelector {
   }
 
   void finishRestore() {
-    chain.finishRestore(phase.checksGrouping());
+    chain.finishRestore(phase.conflicts());
     backlog
         .listRecords()
         .forEach(

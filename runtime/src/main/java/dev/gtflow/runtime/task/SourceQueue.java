@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.ObjIntConsumer;
 
 /** Tracks how long a source's input waits, at its producers and in its queue. */
 final class SourceQueue implements InputQueue {
@@ -95,6 +96,11 @@ final class SourceQueue implements InputQueue {
   @Override
   public void setUnreportedWait(LongSupplier waitNanos) {
     unreportedWaitNanos = waitNanos;
+  }
+
+  @Override
+  public void setProcessedListener(ObjIntConsumer<Bytes> listener) {
+    batches.setProcessedListener(listener);
   }
 
   @Override

@@ -7,8 +7,10 @@ import dev.gtflow.api.internal.evolution.MigrationRules;
 import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.api.internal.plan.Migration;
 import dev.gtflow.api.internal.plan.Reconfiguration;
+import dev.gtflow.api.internal.plan.StateConflict;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.UpgradeJob;
 import dev.gtflow.protocol.admin.UpgradeOptions;
@@ -18,6 +20,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.spec.JobDefinitions;
+import dev.gtflow.runtime.upgrade.CodeChange;
 import dev.gtflow.server.artifact.JobBuilder;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,8 +37,8 @@ import java.util.stream.Stream;
  * one commit, which stores no jar and restarts no task.
  */
 final class Upgrade {
-  /** The parameters that the runtime reads, and that therefore change no channel record. */
-  private static final String RUNTIME_PARAMETER_PREFIX = "gtflow.";
+  /** The plan of the new code, and the state on which its tasks refuse the upgrade. */
+  private record CheckedCode(UpgradePlanner.Result plan, List<StateConflict> conflicts) {}
 
   private static final long COMPARISON_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
@@ -59,7 +62,7 @@ final class Upgrade {
     this.isActive = isActive;
     options = request.options();
     oldDefinition = JobDefinitions.decodeDefinition(context.getJob(request.job()));
-    parameters = mergeSettings(oldDefinition.parameters(), options.selectJobParameters());
+    parameters = mergeSettings(oldDefinition.parameters(), options.parameters());
     retentionMillis = mergeSettings(oldDefinition.retentionMillis(), options.retentionMillis());
   }
 
@@ -96,12 +99,15 @@ final class Upgrade {
   }
 
   /** An upgrade also replaces a stored jar that cannot be read. */
-  private CompletableFuture<Boolean> matchesOldJar(Bytes jar) {
+  private CompletableFuture<Bytes> fetchOldJarBriefly() {
     EventLoop loop = context.services().getMainLoop();
     long deadlineNanos = loop.nowNanos() + COMPARISON_TIMEOUT_NANOS;
+    return fetchOldJar(() -> loop.nowNanos() < deadlineNanos);
+  }
+
+  private CompletableFuture<Boolean> matchesOldJar(Bytes jar) {
     return jar.length() == oldDefinition.artifact().sizeBytes()
-        ? fetchOldJar(() -> loop.nowNanos() < deadlineNanos)
-            .handle((oldJar, failure) -> jar.equals(oldJar))
+        ? fetchOldJarBriefly().handle((oldJar, failure) -> jar.equals(oldJar))
         : CompletableFuture.completedFuture(false);
   }
 
@@ -141,32 +147,65 @@ final class Upgrade {
   }
 
   private CompletableFuture<Void> changeCode(Bytes jar, boolean isOldJar) {
-    CompletableFuture<UpgradePlanner.Result> check = checkJar(jar);
+    CompletableFuture<CheckedCode> check = checkJar(jar, isOldJar);
     return options.isDryRun()
-        ? check.thenRun(() -> {})
+        ? check.thenAccept(code -> refuseProvenConflicts(code.conflicts()))
         : recordCheck(check)
             .thenCompose(
-                plan -> context.retryConflicts(isActive, () -> storeCode(plan, jar, isOldJar)))
+                code -> context.retryConflicts(isActive, () -> storeCode(code, jar, isOldJar)))
             .thenCompose(begun -> awaitOutcome());
   }
 
-  private CompletableFuture<UpgradePlanner.Result> checkJar(Bytes jar) {
+  private CompletableFuture<CheckedCode> checkJar(Bytes jar, boolean isOldJar) {
     return context
         .builder()
-        .buildJob(jar, parameters, job -> createPlan(job.graph()))
+        .buildJob(jar, parameters, job -> Map.entry(job, createPlan(job.graph())))
         .thenCompose(
-            plan -> {
+            built -> {
+              UpgradePlanner.Result plan = built.getValue();
               TaskLimit.checkPlanChange(context.getCluster(), oldDefinition.plan(), plan.plan());
               if (plan.migration().isPresent()) {
                 TaskLimit.checkRetiredTasks(context.getCluster(), oldDefinition, plan.plan());
               }
-              return checkLosses(plan.losses()).thenApply(checked -> plan);
+              return checkLosses(plan.losses())
+                  .thenCompose(checked -> findConflicts(built.getKey(), jar, isOldJar))
+                  .thenApply(conflicts -> new CheckedCode(plan, conflicts));
             });
   }
 
+  private CompletableFuture<List<StateConflict>> findConflicts(
+      LoadedJob job, Bytes jar, boolean isOldJar) {
+    return changesRecords(isOldJar)
+        ? new ConflictFinder(context, request.job().jobId(), oldDefinition, parameters, options)
+            .findConflicts(
+                job,
+                isOldJar,
+                () -> isOldJar ? CompletableFuture.completedFuture(jar) : fetchOldJarBriefly())
+        : CompletableFuture.completedFuture(List.of());
+  }
+
+  /** Returns whether the new code may make other records of the same input. */
+  private boolean changesRecords(boolean isOldJar) {
+    return !isOldJar
+        || !CodeChange.listChangedValues(oldDefinition.parameters(), parameters).isEmpty();
+  }
+
+  private static void refuseProvenConflicts(List<StateConflict> conflicts) {
+    List<String> violations =
+        conflicts.stream()
+            .filter(StateConflict::isProven)
+            .map(
+                conflict ->
+                    "assuming that it has state, %s. %s"
+                        .formatted(conflict.reason(), conflict.remedy()))
+            .toList();
+    if (!violations.isEmpty()) {
+      throw JobBuilder.convertFailure(new JobRejectedException(violations));
+    }
+  }
+
   /** The check is recorded in the metadata as an upload is, so that an abort finds it. */
-  private CompletableFuture<UpgradePlanner.Result> recordCheck(
-      CompletableFuture<UpgradePlanner.Result> check) {
+  private CompletableFuture<CheckedCode> recordCheck(CompletableFuture<CheckedCode> check) {
     JobInfo job = context.getJob(request.job());
     if (hasBegun(job)) {
       return check;
@@ -254,15 +293,14 @@ final class Upgrade {
     return selected;
   }
 
-  private CompletableFuture<JobInfo> storeCode(
-      UpgradePlanner.Result plan, Bytes jar, boolean isOldJar) {
+  private CompletableFuture<JobInfo> storeCode(CheckedCode code, Bytes jar, boolean isOldJar) {
     JobInfo job = context.getJob(request.job());
     if (hasBegun(job)) {
       return CompletableFuture.completedFuture(job);
     }
     requireUnchanged(job);
     if (isOldJar) {
-      return beginChange(job, plan, oldDefinition.artifact());
+      return beginChange(job, code, oldDefinition.artifact());
     }
     JobDefinition.Artifact artifact =
         new JobDefinition.Artifact(Deployment.createArtifactGroup(context, job).id(), jar.length());
@@ -271,16 +309,14 @@ final class Upgrade {
             staged ->
                 context
                     .storeJar(staged, artifact, jar, isActive)
-                    .thenCompose(stored -> beginChange(staged, plan, artifact)));
+                    .thenCompose(stored -> beginChange(staged, code, artifact)));
   }
 
   private CompletableFuture<JobInfo> beginChange(
-      JobInfo job, UpgradePlanner.Result plan, JobDefinition.Artifact artifact) {
+      JobInfo job, CheckedCode code, JobDefinition.Artifact artifact) {
+    UpgradePlanner.Result plan = code.plan();
     boolean mustDrain =
-        plan.migration().isPresent()
-            || !artifact.equals(oldDefinition.artifact())
-            || !selectJobParameters(parameters)
-                .equals(selectJobParameters(oldDefinition.parameters()));
+        plan.migration().isPresent() || changesRecords(artifact.equals(oldDefinition.artifact()));
     var upgrade =
         new Reconfiguration.Upgrade(
             parameters,
@@ -288,9 +324,10 @@ final class Upgrade {
             artifact,
             options.allowsMixedVersions(),
             plan.migration(),
-            mustDrain && !options.allowsRegrouping(),
+            /* checksGrouping= */ false,
             /* carriesEvents= */ true,
-            options.allowsRegrouping());
+            options.allowsRegrouping(),
+            code.conflicts());
     return new ReconfigurationSteps(context)
         .beginChange(job, request.operationId(), plan.plan(), Optional.of(upgrade), mustDrain)
         .exceptionally(
@@ -343,11 +380,5 @@ final class Upgrade {
           AdminErrors.CONCURRENT_CHANGE,
           "another request has changed job \"%s\" or aborted this upgrade".formatted(job.name()));
     }
-  }
-
-  private static Map<String, String> selectJobParameters(Map<String, String> parameters) {
-    Map<String, String> selected = new TreeMap<>(parameters);
-    selected.keySet().removeIf(name -> name.startsWith(RUNTIME_PARAMETER_PREFIX));
-    return selected;
   }
 }

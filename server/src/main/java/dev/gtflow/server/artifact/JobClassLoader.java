@@ -59,6 +59,10 @@ public final class JobClassLoader extends URLClassLoader {
     }
   }
 
+  VerifiedJar getJar() {
+    return jar;
+  }
+
   void releaseJob() {
     job = null;
   }

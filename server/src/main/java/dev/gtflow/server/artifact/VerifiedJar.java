@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.jar.Attributes;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipException;
@@ -79,6 +80,10 @@ final class VerifiedJar {
 
   Manifest getManifest() {
     return manifest;
+  }
+
+  Stream<String> streamEntryNames() {
+    return Collections.list(archive.getEntries()).stream().map(ZipArchiveEntry::getName);
   }
 
   Optional<ZipArchiveEntry> findEntry(String name) {

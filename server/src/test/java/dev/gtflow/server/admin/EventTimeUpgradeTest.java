@@ -231,9 +231,6 @@ class EventTimeUpgradeTest {
   }
 
   @Test
-  @KnownIssue(
-      title = "A key selector that changes only a few keys can pass unnoticed",
-      failurePattern = "Expecting code to raise a throwable")
   void refusesAKeyFromAFieldAddedAtTheIndexOfAMovedAndRenamedKeyField() {
     cluster.awaitResult(cluster.deployJob(Map.of("layout", "minimal")));
     sendCharges("c%d", 100);
@@ -253,9 +250,6 @@ class EventTimeUpgradeTest {
 
   @ParameterizedTest
   @CsvSource({"flat,nested", "nested,flat", "flat,wrapped", "wrapped,flat"})
-  @KnownIssue(
-      title = "Moving a key field needs --allow-regrouping",
-      failurePattern = "with a placeholder")
   void aMovedKeyFieldNeedsNoRegrouping(String oldLayout, String newLayout) {
     cluster.awaitResult(cluster.deployJob(Map.of("layout", oldLayout)));
     sendCharges("c%d ", 100);
@@ -272,12 +266,11 @@ class EventTimeUpgradeTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"text", "nested", "wrapped"})
-  void anUnderivableKeyFieldKeepsItsStateWithAnAllowedRegrouping(String layout) {
+  void aRetypedKeyFieldKeepsItsState(String layout) {
     cluster.awaitResult(cluster.deployJob(Map.of()));
     sendCharges("c%d", 100);
 
-    assertRefusal(createOptions(Map.of("layout", layout)), "with a placeholder");
-    upgradeJob(createOptions(Map.of("layout", layout)).withRegrouping());
+    upgradeJob(createOptions(Map.of("layout", layout)));
 
     sendCharges("c%d", 400);
     assertThat(closeAndReadInvoices())
@@ -298,9 +291,6 @@ class EventTimeUpgradeTest {
   }
 
   @Test
-  @KnownIssue(
-      title = "A key selector that changes only a few keys can pass unnoticed",
-      failurePattern = "Expecting code to raise a throwable")
   void refusesAKeySelectorThatChangesOneOrdinaryKey() {
     cluster.awaitResult(cluster.deployJob(Map.of()));
     sendLines(IntStream.range(0, 3000).mapToObj(index -> formatCharge("c" + index, 0, 1)));
@@ -310,9 +300,6 @@ class EventTimeUpgradeTest {
   }
 
   @Test
-  @KnownIssue(
-      title = "A key selector that changes only a few keys can pass unnoticed",
-      failurePattern = "Expecting code to raise a throwable")
   void refusesAnUpstreamMapThatChangesTheKeys() {
     cluster.awaitResult(cluster.deployJob(Map.of()));
     sendCharges("c%d ", 100);
@@ -367,10 +354,7 @@ class EventTimeUpgradeTest {
   }
 
   @Test
-  @KnownIssue(
-      title = "A key selector that changes only a few keys can pass unnoticed",
-      failurePattern = "Expecting code to raise a throwable")
-  void refusesAKeySelectorOfARecordThatRejectsPlaceholders() {
+  void refusesAKeySelectorOfARecordThatValidatesAnAddedField() {
     cluster.awaitResult(cluster.deployJob(Map.of()));
     sendCharges("c%d ", 100);
 
@@ -387,7 +371,9 @@ class EventTimeUpgradeTest {
     sendMark("2027-02-01T00:00:00Z");
 
     upgradeJob(
-        createOptions(Map.of("stripsKeys", "true", "rejectsBlanks", "false")).withMixedVersions());
+        createOptions(Map.of("stripsKeys", "true", "rejectsBlanks", "false"))
+            .withMixedVersions()
+            .withUnchangedKeys());
 
     assertThat(closeAndReadInvoices())
         .containsExactlyInAnyOrderElementsOf(listInvoices("c%d", 101));
@@ -408,7 +394,9 @@ class EventTimeUpgradeTest {
     sendMark("2027-02-01T00:00:00Z");
 
     assertRefusal(
-        createOptions(Map.of("stripsKeys", "true", "rejectsBlanks", "false")).withMixedVersions(),
+        createOptions(Map.of("stripsKeys", "true", "rejectsBlanks", "false"))
+            .withMixedVersions()
+            .withUnchangedKeys(),
         "whose results for that time are final");
 
     upgradeJob(createOptions(Map.of("rejectsBlanks", "false")).withMixedVersions());
@@ -424,8 +412,8 @@ class EventTimeUpgradeTest {
 
     assertRefusal(
         createOptions(Map.of("zone", "America/New_York")),
-        "has an open window from 2027-01-01T00:00:00Z to 2027-02-01T00:00:00Z");
-    upgradeJob(createOptions(Map.of("zone", "Europe/London")));
+        "months in America/New_York instead of months in Z");
+    upgradeJob(createOptions(Map.of("zone", "Etc/UTC")));
 
     sendCharges("c%d", 400);
     assertThat(closeAndReadInvoices())

@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 
@@ -100,34 +99,6 @@ class UpgradeLimitTest {
     check.accept(31);
     assertThatThrownBy(() -> check.accept(32))
         .hasMessageContaining("2307 tasks; the limit for 3 nodes is 2304");
-  }
-
-  @Test
-  void allowingARegroupingNeedsNoNewRelease() {
-    AtomicBoolean rejectsOption = new AtomicBoolean();
-    AdminCluster released =
-        new AdminCluster(
-            1,
-            false,
-            TaskSettings.DEFAULT,
-            simulator ->
-                (pipeline, parameters) -> {
-                  if (rejectsOption.getAndSet(false)) {
-                    throw new IllegalArgumentException(
-                        "the job has no parameter \"gtflow.allow-regrouping\"");
-                  }
-                  createJob(simulator).define(pipeline, parameters);
-                });
-    released.awaitResult(released.deployJob(Map.of()));
-    released.flushAndReadTotals();
-    rejectsOption.set(true);
-
-    released.awaitResult(
-        released.admin.upgradeJob(
-            AdminCluster.JOB,
-            new UpgradeOptions(Map.of("isReordered", "true"), Map.of(), false).withRegrouping()));
-
-    assertThat(rejectsOption).isFalse();
   }
 
   private static Job createJob(Simulator simulator) {

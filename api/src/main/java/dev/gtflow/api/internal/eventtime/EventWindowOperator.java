@@ -130,12 +130,8 @@ public final class EventWindowOperator<K, T, A, R>
         };
   }
 
-  public EventWindows getWindows() {
-    return windows;
-  }
-
   /** Returns the open windows of the selected key. It only reads. */
-  public List<Window> listOpenWindows() {
+  private List<Window> listOpenWindows() {
     List<Window> stored = new ArrayList<>();
     accumulators.forEach((window, accumulator) -> stored.add(window));
     return stored;

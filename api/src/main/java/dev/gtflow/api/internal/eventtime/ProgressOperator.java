@@ -41,6 +41,14 @@ public final class ProgressOperator<T>
       return new ProgressOperator<>(
           context, keyCodec, rule, context.getEmitter(events), context.getEmitter(late));
     }
+
+    /** Returns the event that {@code report} gives unless it is late. A mark gives none. */
+    @SuppressWarnings("unchecked") // The report comes from this stage's input.
+    public Optional<Event<T>> convertReport(Report<?> report) {
+      return ((Report<T>) report)
+          .record()
+          .map(record -> new Event<>(rule.timeSelector().apply(record).toEpochMilli(), record));
+    }
   }
 
   /** Derived marks are multiples of this, which bounds their number on each link. */

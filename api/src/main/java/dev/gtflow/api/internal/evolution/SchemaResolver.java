@@ -17,7 +17,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -33,10 +32,6 @@ public final class SchemaResolver {
   private final Map<String, Set<TypeChange>> changesByRenameName = new TreeMap<>();
   private String subject = "";
   private boolean isSink;
-  private boolean usesPlaceholders;
-
-  /** Tests whether a field that its record has lost appears elsewhere in a sample's new schema. */
-  private Predicate<Schema.Field> mayHaveMoved = field -> false;
 
   /** Counts the conversions that can make different values equal. */
   private int mergeCount;
@@ -146,23 +141,6 @@ public final class SchemaResolver {
     return resolveRoot(newSubject, from, to);
   }
 
-  /**
-   * Returns a converter for samples of a channel, whose type may change without any rule. A field
-   * that cannot be derived gets a placeholder, and one may be renamed at its index, unless it may
-   * have moved to another record instead.
-   */
-  public ValueConverter resolveSamples(String newSubject, Schema from, Schema to) {
-    usesPlaceholders = true;
-    mayHaveMoved = field -> countFields(to, field) >= countFields(from, field);
-    if (from.isByteSequence() && !to.isByteSequence()) {
-      return (source, target) -> {
-        Codecs.TEXT.readRecord(source);
-        writePlaceholder(to, target);
-      };
-    }
-    return resolveSinkRecords(newSubject, from, from.isByteSequence() ? from : to);
-  }
-
   private ValueConverter resolveRoot(String newSubject, Schema from, Schema to) {
     subject = newSubject;
     if (from.equals(to) && (from.isByteSequence() || rules.renames().isEmpty())) {
@@ -187,15 +165,7 @@ public final class SchemaResolver {
     if (from.equals(Codecs.INT.getSchema()) && to.equals(Codecs.DOUBLE.getSchema())) {
       return (source, target) -> target.writeDouble(source.readInt());
     }
-    if (usesPlaceholders && from.kind() != to.kind()) {
-      ValueConverter reader = new SchemaResolver(MigrationRules.NONE).resolve(path, from, from);
-      return (source, target) -> {
-        reader.convertValue(source, new Encoder());
-        writePlaceholder(to, target);
-      };
-    }
-    if (from.kind() != to.kind()
-        || (!from.name().equals(to.name()) && !isClass(from) && !usesPlaceholders)) {
+    if (from.kind() != to.kind() || (!from.name().equals(to.name()) && !isClass(from))) {
       return refuseChange(path, from, to);
     }
     return switch (from.kind()) {
@@ -341,12 +311,6 @@ public final class SchemaResolver {
     for (Schema.Field field : from.fields()) {
       String path = "field " + from.name() + "." + field.name();
       int index = newNames.indexOf(mapName(from, to, field.name(), newNames));
-      if (index < 0
-          && usesPlaceholders
-          && isAddedField(from, to, fields.size())
-          && !mayHaveMoved.test(field)) {
-        index = fields.size();
-      }
       if (index < 0) {
         losses.add(path + " of " + subject);
         mergeCount++;
@@ -403,8 +367,7 @@ public final class SchemaResolver {
           .fields()
           .forEach(
               nested -> Codecs.BYTES.writeRecord(value, encodeDefault(schema, schema, nested)));
-    } else if (usesPlaceholders) {
-      writePlaceholder(schema, value);
+
     } else if (!List.of(Schema.Kind.OPTIONAL, Schema.Kind.LIST, Schema.Kind.MAP)
         .contains(schema.kind())) {
       throw new IllegalArgumentException(
@@ -413,43 +376,6 @@ public final class SchemaResolver {
       value.writeUnsigned(0);
     }
     return value.toByteArray();
-  }
-
-  /** Counts the fields at any depth that have the name and kind of {@code expected}. */
-  private static int countFields(Schema schema, Schema.Field expected) {
-    int count = 0;
-    for (Schema.Field field : schema.fields()) {
-      if (schema.kind() == Schema.Kind.RECORD
-          && field.name().equals(expected.name())
-          && field.schema().kind() == expected.schema().kind()) {
-        count++;
-      }
-      count += countFields(field.schema(), expected);
-    }
-    return count;
-  }
-
-  private boolean isAddedField(Schema from, Schema to, int index) {
-    return index < to.fields().size() && !mapMembers(from, to).contains(index);
-  }
-
-  /** Writes 1 where it can, which fewer constructors reject than 0 or empty text. */
-  private static void writePlaceholder(Schema schema, Encoder target) {
-    switch (schema.kind()) {
-      case BOOLEAN, ENUM, OPTIONAL, LIST, MAP -> target.writeUnsigned(0);
-      case INT, LONG, DATE -> target.writeLong(1);
-      case DOUBLE, FLOAT, DECIMAL -> ScalarText.writeValue(schema, "1", target);
-      case STRING, BYTES -> Codecs.STRING.write(target, "1");
-      case INSTANT, DURATION, UUID -> {
-        target.writeLong(1);
-        target.writeLong(0);
-      }
-      case RECORD -> schema.fields().forEach(field -> writePlaceholder(field.schema(), target));
-      case UNION -> {
-        target.writeUnsigned(0);
-        writePlaceholder(schema.fields().get(0).schema(), target);
-      }
-    }
   }
 
   private String mapName(Schema from, Schema to, String oldName, List<String> newNames) {

@@ -49,8 +49,8 @@ public record JobGraph(List<Stage> stages, List<Channel> channels) {
   }
 
   /**
-   * Returns whether this graph equals {@code deployed}, apart from the states that a later release
-   * has added to built-in operators.
+   * Returns whether this graph equals {@code deployed}, apart from the states and window
+   * definitions that a later release has added to built-in operators.
    */
   public boolean implementsGraph(JobGraph deployed) {
     return channels.equals(deployed.channels)
@@ -94,7 +94,7 @@ public record JobGraph(List<Stage> stages, List<Channel> channels) {
   }
 
   /** Returns whether {@code channel} is ordered by its receiver's key, with an equal schema. */
-  boolean keepsSourceOrder(Channel channel) {
+  public boolean keepsSourceOrder(Channel channel) {
     return isOrderedByReceiverKey(channel)
         && listOrderPath(channel).get(0).key().equals(getStage(channel.toStage()).key());
   }

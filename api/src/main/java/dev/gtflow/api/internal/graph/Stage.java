@@ -10,6 +10,7 @@ import java.util.Optional;
  *
  * @param key the key by which a keyed stage or a keyed source is partitioned
  * @param keyRule how a source's producers partition; {@link SourceKeyRule#NONE} for other stages
+ * @param windows those of a built-in window stage. A graph of a format level below 4 lacks them
  */
 public record Stage(
     String name,
@@ -18,7 +19,8 @@ public record Stage(
     SourceKeyRule keyRule,
     List<InputPort> inputs,
     List<OutputPort> outputs,
-    List<StateSpec> states) {
+    List<StateSpec> states,
+    @Since(4) Optional<WindowSpec> windows) {
   /** An input and the weakest channel type that it accepts. */
   public record InputPort(String name, ChannelType requiredType) {}
 
@@ -51,6 +53,15 @@ public record Stage(
 
   boolean implementsStage(Stage deployed) {
     return states.containsAll(deployed.states)
-        && deployed.equals(new Stage(name, kind, key, keyRule, inputs, outputs, deployed.states));
+        && deployed.equals(
+            new Stage(
+                name,
+                kind,
+                key,
+                keyRule,
+                inputs,
+                outputs,
+                deployed.states,
+                deployed.windows.isEmpty() ? Optional.empty() : windows));
   }
 }

@@ -218,7 +218,8 @@ public record JobDefinition(
                     Optional.empty(),
                     false,
                     false,
-                    false));
+                    false,
+                    List.of()));
     List<ExecutionPlan> retired = new ArrayList<>(retiredPlans);
     if (isReplacingTasks()) {
       retired.add(plan);

@@ -1,6 +1,7 @@
 package dev.gtflow.api.internal.plan;
 
 import dev.gtflow.api.internal.graph.Since;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -28,10 +29,10 @@ public record Reconfiguration(
    * The parts of the {@link JobDefinition} that an upgrade replaces besides the plan.
    *
    * @param allowsMixedVersions whether the new code may get channel records that cannot drain
-   * @param checksGrouping whether tasks refuse code that gives records other keys or windows
-   * @param carriesEvents whether new tasks take the waiting records of complete channels too. Like
-   *     {@code checksGrouping}, it is read as false until every node supports it
+   * @param checksGrouping stored by format level 3, and unused
+   * @param carriesEvents whether new tasks take the waiting records of complete channels too
    * @param allowsRegrouping whether the operator has declared that keys may change
+   * @param conflicts the state on which the new tasks refuse the upgrade
    */
   public record Upgrade(
       Map<String, String> parameters,
@@ -41,7 +42,8 @@ public record Reconfiguration(
       Optional<Migration> migration,
       @Since(3) boolean checksGrouping,
       @Since(3) boolean carriesEvents,
-      @Since(3) boolean allowsRegrouping) {}
+      @Since(3) boolean allowsRegrouping,
+      @Since(4) List<StateConflict> conflicts) {}
 
   public Optional<Migration> findMigration() {
     return upgrade.flatMap(Upgrade::migration);

@@ -1,4 +1,4 @@
-package dev.gtflow.testkit;
+package dev.gtflow.runtime.chain;
 
 import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.env.DiskFile;

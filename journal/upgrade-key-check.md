@@ -1,0 +1,45 @@
+# Checking keys and windows in an upgrade
+
+## Problem
+
+A model tester upgraded a job to a parser with `toUpperCase()`. The command exited with 0, and all 1,000 totals started again. The
+[earlier check](bug-changed-key-selector.md) sampled the input of keyed stages, so only the selector ran on its samples. It also converted them with
+placeholders when a record type changed, which gave both false refusals and misses, and it [classified every new key](bug-selector-changes-few-keys.md) on the record path.
+A second upgrade resized open `Windows.ofTumbling` windows from 60 to 40 minutes, and gave one of 80: only event-time windows were checked.
+
+## Design
+
+| Part | Choice |
+|---|---|
+| Samples | A reservoir of raw records for each source and task, in a checkpoint section of its own. A source's schema cannot change, so nothing is converted. The next sampled index is drawn in advance: a batch costs one comparison, and a million records change the section under 600 times |
+| Comparison | The node that serves the command loads both jars, and runs the samples through every stage that feeds a key. The job has not paused yet |
+| Decision | The comparison yields `StateConflict`s. The new tasks refuse the upgrade only if such a stage has state, which only they know. A conflict costs a scan up to the first key with state; an upgrade without one reads no state |
+| Rare keys | With both versions at hand, invented input is a valid test. Sampled keys are respelled, and replaced by the string constants and parameter values that differ. That finds a `strip()` or an alias which affects one key in 3,000 |
+| Windows | `Stage.windows` holds the definition. The old graph comes from the deployed jar, so jobs of format level 3 are checked too |
+
+A key has changed for a record if one key disappears and another becomes more frequent. A changed filter does only one of those.
+
+## Stages that no sample reaches
+
+The fleet job's ledger gets a charge only after a plan and several events of one truck, which a uniform sample never has.
+
+| Option | Assessment |
+|---|---|
+| Always require `--keys-unchanged` | Every upgrade of the main job would need it, even of `windowMs`, so users would add it to their scripts |
+| Sample whole histories of a few source keys | It must find the key of every record, which is the cost that was to be removed |
+| Load the real state of the sampled keys | The charge's customer then comes from the state, so a changed plan parser passes |
+| Sample the ledger's input too, and run the selector | The earlier check. It assumes that the join and the window are unchanged |
+| **Pass if the path is the same** | Chosen. The stateful stages got equal records from the samples, the classes on the path have equal code, and only numeric parameters differ. An edit of the fleet's parsers or ledger passes; one of `SegmentWindow`, `PlanJoin` or `FleetJob` needs the statement |
+
+A stage behind a keyed stage with the same key needs no decision, since the runtime refuses a record whose key changes there.
+
+## Costs and limits
+
+- Operators run again outside their task. Without that, the examples' parsers, which are `process` stages, could not be checked. They get only real records, and none with `--keys-unchanged`.
+- Comparing definitions refuses UTC to Europe/London in January, which the comparison of open windows accepted.
+- An upgrade with `--allow-mixed-versions` whose new selector repairs waiting records now needs `--keys-unchanged` as well.
+- A change that affects only unsampled records inside a `process` stage still passes. Only a refusal of every changed jar would end that.
+- Old code that never returns for a sample delays the command by the 60 s of a build's timeout, and keeps a thread.
+- The samples of retired tasks stay with them. When retired tasks are removed, their successors must inherit the section.
+
+**Tests.** `GroupingUpgradeTest`, `JarComparisonTest`, `SourceSampleTest`, `EventTimeUpgradeTest`.

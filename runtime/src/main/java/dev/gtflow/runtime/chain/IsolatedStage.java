@@ -1,0 +1,118 @@
+package dev.gtflow.runtime.chain;
+
+import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.internal.eventtime.BroadcastJoinOperator;
+import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.api.internal.plan.ChannelPlan;
+import dev.gtflow.api.internal.plan.StageCode;
+import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.operator.MetricCounter;
+import dev.gtflow.protocol.range.HashRange;
+import dev.gtflow.protocol.wire.FormatLevel;
+import dev.gtflow.runtime.state.KeyedStore;
+import dev.gtflow.runtime.state.SpillFile;
+import dev.gtflow.runtime.state.StateMemory;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * One stage outside any task, with empty state and a virtual clock. A {@link StageFailure} from any
+ * method leaves it unusable.
+ */
+public final class IsolatedStage {
+  private final StageCode code;
+  private final Invocation invocation = new Invocation(createStore(0), 0, HashRange.FULL);
+  private final StageRunner runner;
+  private final List<Emitter<Object>> inputs;
+
+  /** Runs the operator's factory. {@code outputs} are by output index. */
+  public IsolatedStage(
+      Stage stage, StageCode code, List<Emitter<Object>> outputs, long startMillis) {
+    this.code = code;
+    invocation.sliceTimeMillis = startMillis;
+    runner = new StageRunner(stage, code, invocation, new VirtualEnvironment(), outputs);
+    inputs =
+        IntStream.range(0, stage.inputs().size())
+            .mapToObj(index -> runner.createInput(index, null))
+            .toList();
+    invocation.store.open();
+    invocation.store.finishReplay();
+  }
+
+  /** Creates a store that has no memory limit and no disk. */
+  public static KeyedStore createStore(long hashSeed) {
+    KeyedStore store =
+        new KeyedStore(
+            new StateMemory(Long.MAX_VALUE), new SpillFile(new FullDisk(), "spill"), hashSeed);
+    store.setFormatLevelSource(() -> FormatLevel.CURRENT);
+    return store;
+  }
+
+  public Class<?> getOperatorClass() {
+    return runner.getOperator().getClass();
+  }
+
+  /** Passes a record, in the encoding of the input, to the operator. */
+  public void processRecord(int inputIndex, byte[] record) {
+    if (inputIndex == 1
+        && runner.getOperator() instanceof BroadcastJoinOperator<?, ?, ?, ?, ?> join) {
+      join.indexRow(Text.wrap(record, 0, record.length));
+      return;
+    }
+    inputs
+        .get(inputIndex)
+        .emit(code.inputCodecs().get(inputIndex).decode(record, 0, record.length));
+    invocation.flushInputs();
+    invocation.throwIfFailed();
+  }
+
+  /**
+   * Runs a resumption or else the earliest timer, as if no more input could come, and returns
+   * whether there was one.
+   */
+  public boolean tryRunCallback() {
+    if (runner.tryResume() || runner.tryFireEventTimer(Long.MAX_VALUE, false)) {
+      return true;
+    }
+    StageTimers timers = runner.getTimers();
+    long deadlineMillis = timers.findEarliestDeadline(Long.MAX_VALUE - 1);
+    if (deadlineMillis == Long.MAX_VALUE) {
+      return false;
+    }
+    long timeMillis = Math.max(invocation.sliceTimeMillis, deadlineMillis);
+    invocation.sliceTimeMillis = timeMillis;
+    return timers.tryFireTimer(timeMillis) || timers.tryFireIdleTimer(timeMillis, Long.MAX_VALUE);
+  }
+
+  private final class VirtualEnvironment implements ChainEnvironment {
+    @Override
+    public ChainOutput getChannelOutput(ChannelPlan channel) {
+      throw new UnsupportedOperationException("an isolated stage has no channel");
+    }
+
+    @Override
+    public ChainOutput getSinkOutput(String sinkName) {
+      throw new UnsupportedOperationException("an isolated stage has no sink");
+    }
+
+    @Override
+    public long getCurrentTimeMillis() {
+      return invocation.sliceTimeMillis;
+    }
+
+    @Override
+    public long nowNanos() {
+      return 0;
+    }
+
+    @Override
+    public long requestIdleLimitMillis(long timeoutMillis) {
+      return Long.MAX_VALUE;
+    }
+
+    @Override
+    public MetricCounter getCounter(String stageName, String counterName) {
+      return amount -> {};
+    }
+  }
+}
