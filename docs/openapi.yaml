@@ -138,7 +138,7 @@ components:
         - 409: a sequence gap, a repeat that is too old to compare, or a producer id that was used with other input or through the Java client
         - 410: a cursor before the trimmed start, or a retired producer
         - 413: a body or line over its limit
-        - 415: a body that is compressed or multipart, or whose header or byte order mark names a charset other than UTF-8
+        - 415: a body that is compressed, whose Content-Type is binary or multipart, or whose header or byte order mark names a charset other than UTF-8
         - 429: too many producers
         - 503: a temporary failure; repeat the same request, on any node
       content:

@@ -51,8 +51,10 @@ final class LineSplitter {
    * Splits a stream, passing on each line as soon as it has arrived.
    *
    * @throws IllegalArgumentException at the first line above the record limit
+   * @throws UnterminatedLineException if {@code requiresLineEnd}, and the last line has none
    */
-  static void visitStream(InputStream input, LineVisitor visitor) throws IOException {
+  static void visitStream(InputStream input, boolean requiresLineEnd, LineVisitor visitor)
+      throws IOException {
     LineSplitter splitter = new LineSplitter(visitor);
     byte[] buffer = new byte[MAX_RAW_LINE_BYTES + READ_BYTES];
     int length = 0;
@@ -66,6 +68,10 @@ final class LineSplitter {
       if (tailStart > 0) {
         System.arraycopy(buffer, tailStart, buffer, 0, length);
       }
+    }
+    if (requiresLineEnd && length > splitter.findContentStart(buffer, 0, length)) {
+      splitter.checkFormat(buffer, 0, length);
+      throw new UnterminatedLineException(splitter.lineNumber);
     }
     splitter.emitLine(buffer, 0, length, /* hasCarriageReturn= */ false);
     visitor.visitEnd();
@@ -86,15 +92,20 @@ final class LineSplitter {
 
   private void emitLine(byte[] array, int lineStart, int end, boolean hasCarriageReturn) {
     checkFormat(array, lineStart, end);
-    int markEnd = Math.min(lineStart + BYTE_ORDER_MARK.length, end);
-    boolean hasMark =
-        lineNumber == 1
-            && Arrays.equals(array, lineStart, markEnd, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length);
-    int start = hasMark ? markEnd : lineStart;
+    int start = findContentStart(array, lineStart, end);
     if (end - start > RecordCursor.MAX_RECORD_BYTES) {
       throw createLengthError();
     }
     visitor.visitLine(Text.wrap(array, start, end - start), hasCarriageReturn, lineNumber++);
+  }
+
+  /** Returns the index after the input's byte order mark, or else {@code lineStart}. */
+  private int findContentStart(byte[] array, int lineStart, int end) {
+    int markEnd = Math.min(lineStart + BYTE_ORDER_MARK.length, end);
+    boolean hasMark =
+        lineNumber == 1
+            && Arrays.equals(array, lineStart, markEnd, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length);
+    return hasMark ? markEnd : lineStart;
   }
 
   private void checkFormat(byte[] array, int lineStart, int end) {

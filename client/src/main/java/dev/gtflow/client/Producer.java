@@ -118,6 +118,11 @@ public final class Producer implements AutoCloseable {
     return source.getCurrentGeneration();
   }
 
+  /** Returns how a line names its event-time producer, if the job follows such producers' marks. */
+  public Optional<SourceKeyRule> findEventTimeProducerRule() {
+    return Optional.of(source.keyRule()).filter(rule -> source.isKeyEventTimeProducer());
+  }
+
   /** Returns the format of a source of JSON or CSV. */
   public Optional<SourceFormat> findFormat() {
     return source.keyRule().format();

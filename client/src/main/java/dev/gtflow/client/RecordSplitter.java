@@ -34,7 +34,18 @@ public final class RecordSplitter {
   public static void splitRecords(
       InputStream input, Optional<SourceFormat> format, RecordConsumer consumer)
       throws IOException {
-    LineSplitter.visitStream(input, createVisitor(format, consumer));
+    LineSplitter.visitStream(input, /* requiresLineEnd= */ false, createVisitor(format, consumer));
+  }
+
+  /**
+   * Splits a stream that may have been cut off, such as a file that is still being written.
+   *
+   * @throws UnterminatedLineException after all other records, if the last line has no line end
+   */
+  public static void splitTerminatedRecords(
+      InputStream input, Optional<SourceFormat> format, RecordConsumer consumer)
+      throws IOException {
+    LineSplitter.visitStream(input, /* requiresLineEnd= */ true, createVisitor(format, consumer));
   }
 
   private static LineSplitter.LineVisitor createVisitor(

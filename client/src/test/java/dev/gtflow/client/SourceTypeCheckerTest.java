@@ -40,6 +40,7 @@ class SourceTypeCheckerTest {
               CODEC.getSchema(),
               Optional.of(new KeySpec("account", Codecs.STRING.getSchema())),
               SourceKeyRule.PRODUCER_SUPPLIED,
+              /* isKeyEventTimeProducer= */ false,
               List.of()),
           List.of());
 

@@ -24,6 +24,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Sends and reads through the commands, the Java client and HTTP on a real cluster. The lines are
@@ -86,7 +89,7 @@ class RecordInterfacesTest {
     }
     Files.writeString(product.resolvePath("input"), "\uFEFF" + String.join("\r\n\n", lines));
 
-    product.runCommand("send fleet telemetry input --producer file");
+    product.runCommand("send fleet telemetry input --producer file --complete-input");
     Files.write(product.resolvePath("input"), lines.subList(1, lines.size()));
     Result different = product.tryCommand("send fleet telemetry input --producer file");
 
@@ -97,6 +100,44 @@ class RecordInterfacesTest {
                 product.runCommand("read fleet rejects --cursor cursor").lines().toList(), "send,"))
         .isEqualTo(lines);
     assertThat(product.runCommand("read fleet rejects --cursor cursor")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"unnamed, ''", "named, ' --producer growing'"})
+  void sendStoresNoPartOfALine(String key, String options) throws Exception {
+    Path file = Files.writeString(product.resolvePath(key), key + ",1\n" + key + ",25");
+    String command = "send fleet telemetry " + key + options;
+
+    Result result = product.tryCommand(command);
+
+    assertThat(result.exitCode()).isOne();
+    assertThat(result.errors()).contains("line 2 has no line end", "--complete-input");
+    assertThat(readOverHttp(key + ",")).containsExactly(key + ",1");
+
+    Files.writeString(file, "00\n" + key + ",7", StandardOpenOption.APPEND);
+    product.runCommand(command + " --complete-input");
+    assertThat(readOverHttp(key + ",")).containsExactly(key + ",1", key + ",2500", key + ",7");
+  }
+
+  @Test
+  void sendTakesAPipeOnlyWithAProducerIdOrAsNewInput() throws Exception {
+    Result refused = sendFromPipe("piped,1\\n", "");
+    assertThat(refused.exitCode()).isEqualTo(2);
+    assertThat(refused.errors()).contains("--producer ID", "--new-input");
+
+    assertThat(sendFromPipe("piped,1\\npiped,2", "--producer pipe").exitCode()).isOne();
+    assertThat(sendFromPipe("piped,1\\npiped,20\\n", "--producer pipe").exitCode()).isZero();
+    assertThat(sendFromPipe("piped,1\\n", "--new-input").exitCode()).isZero();
+    assertThat(readOverHttp("piped,")).containsExactly("piped,1", "piped,20", "piped,1");
+  }
+
+  private static Result sendFromPipe(String printfFormat, String options) throws Exception {
+    return product.runProcess(
+        List.of(
+            "bash",
+            "-c",
+            "printf '%s' | gtflow/bin/gtflow send fleet telemetry %s"
+                .formatted(printfFormat, options)));
   }
 
   @Test
@@ -349,7 +390,7 @@ class RecordInterfacesTest {
     byte[] line = {(byte) 0xFE, 0, 1, 'a', 2, 2, 0};
     Files.write(product.resolvePath("input"), line);
 
-    product.runCommand("send binary json input");
+    product.runCommand("send binary json input --complete-input");
     assertThat(callApi("binary/sources/json/records?producer=web&sequence=0", line).describe())
         .isEqualTo("200 1");
 

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class ReleasedDataTest {
   @ParameterizedTest
-  @ValueSource(strings = "1b45a35.tar.gz")
+  @ValueSource(strings = {"1b45a35.tar.gz", "9acb93c8.tar.gz"})
   void givesTheOutputOfTheRelease(String fileName, @TempDir Path directory) throws Exception {
     InstalledProduct product = new InstalledProduct(directory);
     product.extractArchive(Path.of("src/test/resources/releases", fileName));

@@ -97,7 +97,7 @@ class SendRecoveryTest {
     GeneratedInput input = new GeneratedInput(scenario.load.workload, Duration.ofSeconds(30));
     Files.write(directory.resolve("telemetry.txt"), GeneratedInput.encodeLines(input.telemetry));
     Files.write(directory.resolve("plans.txt"), GeneratedInput.encodeLines(input.plans));
-    String send = "send fleet telemetry telemetry.txt --producer gateway";
+    String send = "send fleet telemetry telemetry.txt --producer gateway --complete-input";
 
     Process killed = startCommand(send + " --rate 10000");
     waitForMoreInput();
@@ -113,10 +113,12 @@ class SendRecoveryTest {
     assertThat(scenario.sumStaleEpochRejections("source")).isPositive();
     assertThat(replacement.waitFor()).isZero();
     runCommand(send);
-    assertThat(startCommand("send fleet telemetry plans.txt --producer gateway").waitFor())
+    assertThat(
+            startCommand("send fleet telemetry plans.txt --producer gateway --complete-input")
+                .waitFor())
         .as("exit code for different input")
         .isOne();
-    runCommand("send fleet plans plans.txt");
+    runCommand("send fleet plans plans.txt --complete-input");
     runCommand("flush fleet");
     input.assertExactOutput(sinkName -> runCommand("read fleet " + sinkName));
   }

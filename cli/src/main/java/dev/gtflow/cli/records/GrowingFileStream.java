@@ -9,28 +9,19 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 
-/**
- * Reads a regular file to which another process may be appending. The stream does not end in the
- * middle of a line that the writer may still complete.
- */
+/** Reads a regular file to which another process may be appending. */
 final class GrowingFileStream extends InputStream {
   private static final long POLL_MILLIS = 50;
   private static final int MAX_TAIL_BYTES = 4096;
 
-  /** How many quiet periods an unterminated line waits for a writer that keeps the file open. */
-  private static final int MAX_OPEN_PERIOD_COUNT = 6;
-
   private final FileInputStream input;
   private final Path path;
   private final Object fileKey;
-  private final Optional<Duration> quietPeriod;
+  private final boolean isFollowing;
   private Runnable endAction = () -> {};
   private Runnable pollAction = () -> {};
   private long offset;
@@ -41,14 +32,12 @@ final class GrowingFileStream extends InputStream {
   /**
    * Wraps {@code input}, which is at the start of a line of the file at {@code path}.
    *
-   * @param quietPeriod how long a file with an unterminated last line must be unchanged before the
-   *     stream ends, unless a process has it open for writing; without it, the stream never ends
+   * @param isFollowing whether the stream waits at the end of the file, and so never ends
    */
-  GrowingFileStream(FileInputStream input, Path path, Optional<Duration> quietPeriod)
-      throws IOException {
+  GrowingFileStream(FileInputStream input, Path path, boolean isFollowing) throws IOException {
     this.input = input;
     this.path = path;
-    this.quietPeriod = quietPeriod;
+    this.isFollowing = isFollowing;
     fileKey = readAttributes().fileKey();
     offset = input.getChannel().position();
   }
@@ -71,11 +60,9 @@ final class GrowingFileStream extends InputStream {
 
   @Override
   public int read(byte[] buffer, int bufferOffset, int length) throws IOException {
-    long startNanos = System.nanoTime();
     int readCount;
     while ((readCount = readAfterTail(buffer, bufferOffset, length)) < 0) {
-      boolean isAtLineStart = tail.length == 0 || tail[tail.length - 1] == '\n';
-      if (quietPeriod.isPresent() && (isAtLineStart || isQuiet(quietPeriod.get(), startNanos))) {
+      if (!isFollowing) {
         return -1;
       }
       endAction.run();
@@ -96,26 +83,6 @@ final class GrowingFileStream extends InputStream {
   @Override
   public void close() throws IOException {
     input.close();
-  }
-
-  /** The monotonic clock bounds the wait if the modification time is in the future. */
-  private boolean isQuiet(Duration period, long waitStartNanos) throws IOException {
-    Instant modificationTime = readAttributes().lastModifiedTime().toInstant();
-    long waitNanos = System.nanoTime() - waitStartNanos;
-    if (!modificationTime.plus(period).isBefore(Instant.now()) && waitNanos < period.toNanos()) {
-      return false;
-    }
-    Optional<Long> writerId = FileWriters.findProcessId(path);
-    if (input.available() > 0) {
-      return false;
-    }
-    if (writerId.isPresent() && waitNanos >= MAX_OPEN_PERIOD_COUNT * period.toNanos()) {
-      throw new IOException(
-          ("the last line of %s was not sent, because it has no line end and process %s has the file open"
-                  + " for writing; end the line or close the file, then repeat this command")
-              .formatted(path, writerId.get()));
-    }
-    return writerId.isEmpty();
   }
 
   /** A file that was truncated and has grown again keeps its key, so only its content tells. */

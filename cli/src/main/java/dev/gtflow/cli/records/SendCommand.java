@@ -6,6 +6,7 @@ import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.Producer;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.RecordSplitter;
+import dev.gtflow.client.UnterminatedLineException;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.net.RequestException;
@@ -16,7 +17,6 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +33,6 @@ import picocli.CommandLine.Spec;
     name = "send",
     description = "Sends lines to a source, and exits when all of them are acknowledged.")
 public final class SendCommand implements Callable<Integer> {
-  private static final Duration QUIET_PERIOD = Duration.ofSeconds(5);
-
   @Mixin private ClientOptions clientOptions;
   @Spec private CommandSpec command;
 
@@ -58,6 +56,16 @@ public final class SendCommand implements Callable<Integer> {
       description = "Names this input, so that sending it again adds nothing twice.")
   private @Nullable String producerId;
 
+  @Option(
+      names = "--new-input",
+      description = "Stores the input without a producer id, so a repeat stores its lines again.")
+  private boolean isNewInput;
+
+  @Option(
+      names = "--complete-input",
+      description = "States that the input is complete, so a last line without a line end is sent.")
+  private boolean isCompleteInput;
+
   @Option(names = "--rate", paramLabel = "LINES_PER_SECOND", description = "Default: no limit.")
   private double linesPerSecond = Double.POSITIVE_INFINITY;
 
@@ -73,6 +81,10 @@ public final class SendCommand implements Callable<Integer> {
       throw new ParameterException(
           command.commandLine(), "--rate must be positive, got " + linesPerSecond);
     }
+    if (isNewInput && producerId != null) {
+      throw new ParameterException(
+          command.commandLine(), "--new-input and --producer exclude each other");
+    }
     ClientConfig config = clientOptions.loadConfig();
     boolean isStandardInput = file.toString().equals("-");
     Path path = isStandardInput ? Path.of("/dev/stdin") : file;
@@ -86,22 +98,30 @@ public final class SendCommand implements Callable<Integer> {
         throw new ParameterException(
             command.commandLine(), "--follow needs a regular file, which " + path + " is not");
       }
-      // A shell passes a here-document as a deleted file, which has no name to resume by.
-      if (producerId == null
-          && isRegularFile
-          && Files.isRegularFile(
-              path.toFile().getCanonicalFile().toPath(), LinkOption.NOFOLLOW_LINKS)) {
-        sendUnnamedFile(client, input, isStandardInput ? path.toRealPath() : path);
-      } else {
+      if (producerId != null || isNewInput) {
         sendLines(
             client,
             producerId,
             StreamPosition.START,
             isRegularFile ? watchFile(input, path) : input,
             (producer, position) -> {});
+      } else if (isNamedFile(path)) {
+        sendUnnamedFile(client, input, isStandardInput ? path.toRealPath() : path);
+      } else {
+        throw new ParameterException(
+            command.commandLine(),
+            "the input is not a file, so a repeat after an interruption could not be recognized and"
+                + " would store lines twice; name it with --producer ID, or pass --new-input");
       }
     }
     return 0;
+  }
+
+  /** A shell passes a here-document as a deleted file, which has no name to resume by. */
+  private static boolean isNamedFile(Path path) throws IOException {
+    return Files.isRegularFile(path)
+        && Files.isRegularFile(
+            path.toFile().getCanonicalFile().toPath(), LinkOption.NOFOLLOW_LINKS);
   }
 
   private void sendUnnamedFile(GtflowClient client, FileInputStream input, Path path)
@@ -156,8 +176,7 @@ public final class SendCommand implements Callable<Integer> {
   }
 
   private InputStream watchFile(FileInputStream input, Path path) throws IOException {
-    return new GrowingFileStream(
-        input, path, isFollowing ? Optional.empty() : Optional.of(QUIET_PERIOD));
+    return new GrowingFileStream(input, path, isFollowing);
   }
 
   private void sendLines(
@@ -194,9 +213,7 @@ public final class SendCommand implements Callable<Integer> {
       RateLimiter limiter = new RateLimiter(linesPerSecond, producer.getPreviouslyStoredCount());
       InvalidLineReport report =
           new InvalidLineReport(command.commandLine().getErr(), producer.findFormat());
-      RecordSplitter.splitRecords(
-          input,
-          producer.findFormat(),
+      RecordSplitter.RecordConsumer sender =
           (record, lineNumber) -> {
             report.checkRecord(record, lineNumber);
             if (records.addRecord(record.getArray(), record.getOffset(), record.getLength())) {
@@ -204,12 +221,33 @@ public final class SendCommand implements Callable<Integer> {
               producer.send(record.getArray(), record.getOffset(), record.getLength());
               progress.countLine();
             }
-          });
+          };
+      try {
+        if (isCompleteInput) {
+          RecordSplitter.splitRecords(input, producer.findFormat(), sender);
+        } else {
+          RecordSplitter.splitTerminatedRecords(input, producer.findFormat(), sender);
+        }
+      } catch (UnterminatedLineException e) {
+        producer.flush();
+        throw createUnterminatedLineError(e);
+      }
       records.requireAllRepeated();
       producer.flush();
       report.printSummary(sourceName);
       completion.finishSend(producer, records.getPosition());
     }
+  }
+
+  private IOException createUnterminatedLineError(UnterminatedLineException cause) {
+    return new IOException(
+        cause.getMessage()
+            + " and was not sent; "
+            + (isNewInput
+                ? "the earlier lines were, so send only that line again"
+                : "repeat this command once the line is ended")
+            + ", or with --complete-input if it is complete",
+        cause);
   }
 
   /** Runs when every line is acknowledged. */

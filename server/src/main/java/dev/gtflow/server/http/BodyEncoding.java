@@ -6,7 +6,6 @@ import dev.gtflow.protocol.wire.Bytes;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.charset.Charset;
-import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -15,6 +14,13 @@ final class BodyEncoding {
   private static final Pattern CHARSET =
       Pattern.compile(";\\s*charset\\s*=\\s*\"?([^\\s;\"]+)", Pattern.CASE_INSENSITIVE);
 
+  /** The types of text, and those that HTTP clients declare when their caller names none. */
+  private static final Pattern LINE_MEDIA_TYPE =
+      Pattern.compile(
+          "|text/.+|application/(octet-stream|x-www-form-urlencoded|(x-)?csv"
+              + "|(.+[+.]|x-)?(nd-?)?json(l|-?lines)?)",
+          Pattern.CASE_INSENSITIVE);
+
   private BodyEncoding() {}
 
   /** Checks the headers that describe the body, and returns the charset that they declare. */
@@ -22,8 +28,9 @@ final class BodyEncoding {
     requireCoding(headers, HttpHeaderNames.CONTENT_ENCODING, "identity");
     requireCoding(headers, HttpHeaderNames.TRANSFER_ENCODING, "chunked");
     String type = headers.get(HttpHeaderNames.CONTENT_TYPE, "");
-    if (type.toLowerCase(Locale.ROOT).startsWith("multipart/")) {
-      throw createError("multipart");
+    String mediaType = type.split(";", -1)[0].strip();
+    if (!LINE_MEDIA_TYPE.matcher(mediaType).matches()) {
+      throw createError(mediaType + "; send lines as text/plain");
     }
     Matcher charset = CHARSET.matcher(type);
     try {

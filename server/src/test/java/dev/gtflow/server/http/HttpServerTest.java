@@ -162,7 +162,10 @@ class HttpServerTest {
         "Content-Encoding: identity\r\nContent-Encoding: br",
         "Content-Type: text/plain; Charset=\"UTF-16LE\"",
         "Content-Type: text/plain; charset=unknown",
-        "Content-Type: multipart/form-data; boundary=b"
+        "Content-Type: multipart/form-data; boundary=b",
+        "Content-Type: application/x-protobuf",
+        "Content-Type: avro/binary",
+        "Content-Type: application/bson"
       })
   void refusesABodyThatIsNotPlainLines(String header) throws IOException {
     String request = AUTHORIZED_POST + header + "\r\nContent-Length: 1\r\n\r\na";
@@ -170,6 +173,23 @@ class HttpServerTest {
     assertThat(exchangeText(request + FINAL_REQUEST))
         .startsWith("HTTP/1.1 415")
         .contains("unsupported_body");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Text/CSV; header=present",
+        "application/json",
+        "application/x-ndjson",
+        "application/jsonl",
+        "application/vnd.fleet+json",
+        "application/octet-stream",
+        "application/x-www-form-urlencoded"
+      })
+  void acceptsTextAndTheDefaultTypesOfClients(String type) throws IOException {
+    String request = AUTHORIZED_POST + "Content-Type: " + type + "\r\nContent-Length: 1\r\n\r\na";
+
+    assertThat(exchangeText(request + FINAL_REQUEST)).startsWith("HTTP/1.1 200");
   }
 
   @Test

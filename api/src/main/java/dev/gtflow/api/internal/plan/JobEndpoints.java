@@ -1,6 +1,7 @@
 package dev.gtflow.api.internal.plan;
 
 import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.graph.KeySpec;
 import dev.gtflow.api.internal.graph.SourceKeyRule;
 import dev.gtflow.api.internal.graph.Stage;
@@ -29,6 +30,7 @@ public record JobEndpoints(
    * A source or a sink.
    *
    * @param key the key of a keyed source
+   * @param isKeyEventTimeProducer whether that key names a producer whose marks the job follows
    * @param generations oldest first; all but the last are read-only
    */
   public record Endpoint(
@@ -36,6 +38,7 @@ public record JobEndpoints(
       Schema schema,
       Optional<KeySpec> key,
       SourceKeyRule keyRule,
+      boolean isKeyEventTimeProducer,
       List<Generation> generations) {
     public boolean hasGroup(int groupId) {
       return generations.stream().anyMatch(generation -> generation.groupId() == groupId);
@@ -88,11 +91,17 @@ public record JobEndpoints(
                     stage.getExternalSchema(),
                     stage.key(),
                     TypedSources.describeRule(definition.plan().graph(), stage),
+                    isKeyEventTimeProducer(definition.plan().graph(), stage),
                     listChains(definition, stage, history).stream()
                         .map(chain -> new Generation(chain.groupId(), chain.partitionCount()))
                         .distinct()
                         .toList()))
         .toList();
+  }
+
+  private static boolean isKeyEventTimeProducer(JobGraph graph, Stage source) {
+    return graph.stages().stream()
+        .anyMatch(stage -> stage.kind() == StageKind.PROGRESS && stage.key().equals(source.key()));
   }
 
   private static Optional<SchemaChange> findSchemaChange(

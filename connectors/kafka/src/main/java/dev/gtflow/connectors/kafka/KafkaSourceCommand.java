@@ -60,6 +60,7 @@ final class KafkaSourceCommand extends ConnectorCommand {
 
   private final Set<String> mismatchedProducerIds = new HashSet<>();
   private List<Integer> offlinePartitions = List.of();
+  private Optional<EventTimeProducerCheck> producerCheck = Optional.empty();
   private boolean hasClaimedProducers;
 
   @Parameters(index = "1", paramLabel = "SOURCE", description = "The name of a source of text.")
@@ -89,6 +90,12 @@ final class KafkaSourceCommand extends ConnectorCommand {
       names = "--skip-oversized",
       description = "Reports and omits each value above 1 MiB, instead of stopping.")
   private boolean skipsOversizedRecords;
+
+  @Option(
+      names = "--allow-split-producers",
+      description =
+          "Sends an event-time producer's records from several partitions, although some may then be late.")
+  private boolean allowsSplitProducers;
 
   @Option(
       names = "--continue-from",
@@ -230,6 +237,7 @@ final class KafkaSourceCommand extends ConnectorCommand {
   private void prepareRecords(KafkaSession session, KafkaConsumer<String, byte[]> consumer) {
     ConsumerRecords<String, byte[]> records = pollRecords(session, consumer);
     session.requireSameTopic();
+    producerCheck.ifPresent(check -> check.checkRecords(records));
     records
         .nextOffsets()
         .forEach(
@@ -329,9 +337,28 @@ final class KafkaSourceCommand extends ConnectorCommand {
         validateStoredRecords(consumer, partition);
         validateOffset(session, consumer, partition);
         checkMissingRecords(partition);
+        if (partitions.size() > 1 && producerCheck.isPresent()) {
+          checkFirstRecords(session, partition, producerCheck.get());
+        }
       }
     }
     return forwarders.size() == partitions.size();
+  }
+
+  /** A poll may return only one partition's backlog, whose marks could not be taken back. */
+  private void checkFirstRecords(
+      KafkaSession session, TopicPartition partition, EventTimeProducerCheck check)
+      throws IOException {
+    try (PartitionScanner scanner = kafka.createScanner(partition, IsolationLevel.READ_COMMITTED)) {
+      session.monitorConsumer(scanner.consumer());
+      scanner.scanRecords(
+          getForwarder(partition).getNextOffset().offset(),
+          requireNonNull(scanner.consumer().endOffsets(List.of(partition)).get(partition)),
+          records -> {
+            check.checkRecords(records);
+            return records.isEmpty();
+          });
+    }
   }
 
   /** Detects a truncation of the records that the job has beyond the next offset. */
@@ -497,6 +524,9 @@ final class KafkaSourceCommand extends ConnectorCommand {
             () -> client.openProducer(jobName, sourceName, options));
     if (!producer.acceptsLines()) {
       throw new ConnectorException("source \"" + sourceName + "\" does not take lines of text");
+    }
+    if (producerCheck.isEmpty() && !allowsSplitProducers) {
+      producerCheck = producer.findEventTimeProducerRule().map(EventTimeProducerCheck::new);
     }
     return producer;
   }

@@ -2,6 +2,8 @@ package dev.gtflow.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.client.GtflowClient;
+import dev.gtflow.connectors.ChildProcess;
 import dev.gtflow.connectors.WordCountCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,22 +18,20 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Closes a month whose marks come through Kafka, HTTP and send, in a job restored from a backup.
- */
-@Tag("slow")
 class InvoicingTest {
   private static final Path DATA_DIRECTORY =
       Path.of(System.getProperty("gtflow.projectDirectory"), "examples/invoicing/data");
 
+  /** The marks come through Kafka, HTTP and send, in a job that was restored from a backup. */
   @Test
+  @Tag("slow")
   void closesTheMonthAtItsLastMark(@TempDir Path directory) throws Exception {
     List<String> telemetry = Files.readAllLines(DATA_DIRECTORY.resolve("telemetry.jsonl"));
     String lastMark = telemetry.remove(telemetry.size() - 1);
     try (KafkaBroker broker = new KafkaBroker(directory);
         WordCountCluster cluster = new WordCountCluster(directory)) {
       broker.awaitStart();
-      writeTopic(broker.createClientConfig(), telemetry);
+      writeTopic(broker.createClientConfig(), "input", List.of(telemetry));
       cluster.startNodes();
       cluster.deployJar("examples/invoicing/target/invoicing.jar", "--name=words");
       cluster
@@ -64,12 +64,50 @@ class InvoicingTest {
     }
   }
 
-  private static void writeTopic(Map<String, Object> config, List<String> lines) throws Exception {
+  @Test
+  void stopsBeforeSendingAProducerThatIsInSeveralPartitions(@TempDir Path directory)
+      throws Exception {
+    List<String> north =
+        Files.readAllLines(DATA_DIRECTORY.resolve("telemetry.jsonl")).subList(0, 2);
+    List<String> south = north.stream().map(line -> line.replace("north", "south")).toList();
+    try (KafkaBroker broker = new KafkaBroker(directory);
+        WordCountCluster cluster = new WordCountCluster(directory, 1)) {
+      broker.awaitStart();
+      writeTopic(broker.createClientConfig(), "by-truck", List.of(north, south, north));
+      writeTopic(broker.createClientConfig(), "by-gateway", List.of(north, south));
+      cluster.startNodes();
+      cluster.deployJar("examples/invoicing/target/invoicing.jar", "--name=words");
+      String command =
+          "kafka-source words telemetry --until-end --bootstrap-servers=" + broker.getAddress();
+
+      ChildProcess refused =
+          cluster.startConnector(KafkaMain.class, command + " --name=a --topic=by-truck");
+
+      assertThat(refused.awaitExit(1)).contains("producer \"north\" are in Kafka partitions");
+      try (GtflowClient client = cluster.connectClient()) {
+        assertThat(client.listProducers("words", "telemetry", ""))
+            .noneMatch(producer -> producer.recordCount() > 0);
+      }
+      for (String options :
+          List.of(
+              " --name=b --topic=by-gateway",
+              " --name=a --topic=by-truck --allow-split-producers")) {
+        cluster.startConnector(KafkaMain.class, command + options).awaitExit(0);
+      }
+    }
+  }
+
+  private static void writeTopic(
+      Map<String, Object> config, String topic, List<List<String>> partitions) throws Exception {
     try (Admin admin = Admin.create(config);
         KafkaProducer<String, String> producer =
             new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
-      admin.createTopics(List.of(new NewTopic("input", 1, (short) 1))).all().get();
-      lines.forEach(line -> producer.send(new ProducerRecord<>("input", line)));
+      admin.createTopics(List.of(new NewTopic(topic, partitions.size(), (short) 1))).all().get();
+      for (int partition = 0; partition < partitions.size(); partition++) {
+        for (String line : partitions.get(partition)) {
+          producer.send(new ProducerRecord<>(topic, partition, null, line));
+        }
+      }
     }
   }
 }
