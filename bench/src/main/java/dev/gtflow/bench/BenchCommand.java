@@ -1,6 +1,7 @@
 package dev.gtflow.bench;
 
 import dev.gtflow.bench.load.JobHandle;
+import dev.gtflow.bench.table.TimeTableCommand;
 import dev.gtflow.cli.local.ClusterLayout;
 import dev.gtflow.cli.local.LocalCluster;
 import dev.gtflow.protocol.admin.DeployOptions;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "bench",
     description = "Measures the fleet job under open-loop load, and checks every output record.",
-    subcommands = RecordCommand.class)
+    subcommands = {RecordCommand.class, TimeTableCommand.class})
 final class BenchCommand implements Callable<Integer> {
   private static final int MAX_DEFAULT_MACHINE_COUNT = 9;
 

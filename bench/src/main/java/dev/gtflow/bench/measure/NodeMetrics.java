@@ -7,6 +7,7 @@ import java.net.URI;
 import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** One scrape of a node's Prometheus endpoint. */
@@ -18,7 +19,14 @@ public record NodeMetrics(List<String> lines) {
   }
 
   public static NodeMetrics fetchMetrics(String httpUrl, String token) throws IOException {
+    return fetchMetrics(httpUrl, token, connection -> {});
+  }
+
+  /** {@code configurator} gets the connection before it is opened. */
+  public static NodeMetrics fetchMetrics(
+      String httpUrl, String token, Consumer<URLConnection> configurator) throws IOException {
     URLConnection connection = URI.create(httpUrl).resolve("/metrics").toURL().openConnection();
+    configurator.accept(connection);
     connection.setConnectTimeout(TIMEOUT_MILLIS);
     connection.setReadTimeout(TIMEOUT_MILLIS);
     connection.setRequestProperty("Authorization", "Bearer " + token);

@@ -6,10 +6,12 @@ import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The HTTP endpoints for monitoring: status, metrics and health. */
 public final class NodeEndpoints {
@@ -20,6 +22,7 @@ public final class NodeEndpoints {
   private final BooleanSupplier isReady;
   private final Supplier<CompletableFuture<ClusterStatus>> statusSupplier;
   private final Metrics metrics;
+  private final CpuTimes cpuTimes = new CpuTimes(Path.of("/proc"));
 
   public NodeEndpoints(
       EventLoop mainLoop,
@@ -60,6 +63,10 @@ public final class NodeEndpoints {
 
   private CompletableFuture<HttpReply> getMetrics(HttpCall call) {
     return CompletableFuture.supplyAsync(metrics::collectSamples, mainLoop)
-        .thenApplyAsync(PrometheusExporter::renderSamples, call.executor());
+        .thenApplyAsync(
+            samples ->
+                PrometheusExporter.renderSamples(
+                    Stream.concat(samples.stream(), cpuTimes.collectSamples().stream()).toList()),
+            call.executor());
   }
 }
