@@ -10,9 +10,9 @@ import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.env.Environment;
-import dev.gtflow.protocol.forward.ForwardingService;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.overlay.Overlay;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.FormatVersions;
@@ -80,7 +80,14 @@ public final class Node {
     control = new ControlPlane(environment, messenger, metrics, settings.control());
     ClusterView cluster = control.getClusterView();
     FailureReporter failures = control.getFailureReporter();
-    new ForwardingService(environment, messenger, cluster, metrics).start();
+    new Overlay(
+            environment,
+            messenger,
+            cluster,
+            settings.topology(),
+            failures::reportUnresponsive,
+            metrics)
+        .start();
     identity = new IdentityService(environment, messenger, control, settings.control().servers());
     storage =
         new Storage(

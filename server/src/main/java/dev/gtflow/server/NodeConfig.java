@@ -7,6 +7,7 @@ import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.ServerAddress;
+import dev.gtflow.protocol.overlay.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,7 +41,8 @@ public record NodeConfig(
     Optional<Duration> failureTimeout,
     boolean hasHotStandbys,
     Optional<Duration> checkpointInterval,
-    Optional<Integer> maxFaultTolerance) {
+    Optional<Integer> maxFaultTolerance,
+    Topology topology) {
 
   /** The permissions that have a token each. */
   public static final List<Permission> TOKEN_PERMISSIONS =
@@ -83,7 +85,8 @@ public record NodeConfig(
             file.findChoice("hot.standbys", List.of(true, false)).orElse(false),
             file.findInteger("checkpoint.interval.ms", 1, MAX_DURATION_MILLIS)
                 .map(Duration::ofMillis),
-            file.findInteger("max.fault.tolerance", 0, StripeGroups.MAX_TOLERANCE_SETTING));
+            file.findInteger("max.fault.tolerance", 0, StripeGroups.MAX_TOLERANCE_SETTING),
+            file.findChoice("overlay", List.of(Topology.values())).orElse(Topology.AUTO));
     file.rejectUnknownKeys();
     return config;
   }

@@ -170,22 +170,23 @@ public final class NodeProcess {
   private static NodeSettings createSettings(NodeConfig config) {
     TaskSettings tasks = TaskSettings.DEFAULT.limitToHeap(Runtime.getRuntime().maxMemory());
     return new NodeSettings(
-        new ControlSettings(
-            config.nodeId(),
-            config.machine(),
-            config.role(),
-            config.servers(),
-            config.failureTimeout().orElse(ControlSettings.DEFAULT_FAILURE_TIMEOUT),
-            config.hasHotStandbys(),
-            ProcessHandle.current().pid(),
-            config.dataDirectory().toString(),
-            config.getHttpUrl(),
-            new NodeProfile(
-                config.zone(),
-                config.maxFaultTolerance().orElse(StripeGroups.MAX_TOLERANCE),
-                tasks.stateMemoryBytes())),
-        StorageSettings.DEFAULT,
-        config.checkpointInterval().map(tasks::withCheckpointInterval).orElse(tasks));
+            new ControlSettings(
+                config.nodeId(),
+                config.machine(),
+                config.role(),
+                config.servers(),
+                config.failureTimeout().orElse(ControlSettings.DEFAULT_FAILURE_TIMEOUT),
+                config.hasHotStandbys(),
+                ProcessHandle.current().pid(),
+                config.dataDirectory().toString(),
+                config.getHttpUrl(),
+                new NodeProfile(
+                    config.zone(),
+                    config.maxFaultTolerance().orElse(StripeGroups.MAX_TOLERANCE),
+                    tasks.stateMemoryBytes())),
+            StorageSettings.DEFAULT,
+            config.checkpointInterval().map(tasks::withCheckpointInterval).orElse(tasks))
+        .withTopology(config.topology());
   }
 
   private HttpServer createHttpServer() throws IOException {

@@ -1,6 +1,7 @@
 package dev.gtflow.server;
 
 import dev.gtflow.control.ControlSettings;
+import dev.gtflow.protocol.overlay.Topology;
 import dev.gtflow.runtime.sink.SinkSettings;
 import dev.gtflow.runtime.source.SourceSettings;
 import dev.gtflow.runtime.spec.TaskSettings;
@@ -12,14 +13,20 @@ public record NodeSettings(
     StorageSettings storage,
     TaskSettings tasks,
     SourceSettings source,
-    SinkSettings sink) {
-  /** Creates settings with the default bounds for sources and sinks. */
+    SinkSettings sink,
+    Topology topology) {
+  /** Creates settings with the default topology, and the default bounds for sources and sinks. */
   public NodeSettings(ControlSettings control, StorageSettings storage, TaskSettings tasks) {
     this(
         control,
         storage,
         tasks,
         SourceSettings.scaleToWakeUps(tasks.wakeUpBytes()),
-        SinkSettings.DEFAULT);
+        SinkSettings.DEFAULT,
+        Topology.AUTO);
+  }
+
+  public NodeSettings withTopology(Topology newTopology) {
+    return new NodeSettings(control, storage, tasks, source, sink, newTopology);
   }
 }

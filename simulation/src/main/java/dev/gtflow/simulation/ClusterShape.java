@@ -1,6 +1,7 @@
 package dev.gtflow.simulation;
 
 import dev.gtflow.control.ControlSettings;
+import dev.gtflow.protocol.overlay.Topology;
 import dev.gtflow.runtime.checkpoint.CheckpointLimits;
 import dev.gtflow.runtime.sink.SinkSettings;
 import dev.gtflow.runtime.source.SourceSettings;
@@ -23,7 +24,34 @@ record ClusterShape(
     TaskSettings tasks,
     SourceSettings source,
     SinkSettings sink,
-    boolean hasHotStandbys) {
+    boolean hasHotStandbys,
+    Topology topology) {
+  /** Creates a shape with the default topology. */
+  ClusterShape(
+      int machineCount,
+      int workerCount,
+      int partitionCount,
+      boolean isFusionEnabled,
+      Duration failureTimeout,
+      StorageSettings storage,
+      TaskSettings tasks,
+      SourceSettings source,
+      SinkSettings sink,
+      boolean hasHotStandbys) {
+    this(
+        machineCount,
+        workerCount,
+        partitionCount,
+        isFusionEnabled,
+        failureTimeout,
+        storage,
+        tasks,
+        source,
+        sink,
+        hasHotStandbys,
+        Topology.AUTO);
+  }
+
   /** Returns the default settings, with one partition for each machine up to five. */
   static ClusterShape createDefault(int machineCount, Duration failureTimeout) {
     return new ClusterShape(
@@ -88,7 +116,8 @@ record ClusterShape(
         tasks,
         source,
         sink,
-        hasHotStandbys);
+        hasHotStandbys,
+        topology);
   }
 
   ClusterShape withMachineCount(int newMachineCount) {
@@ -102,7 +131,23 @@ record ClusterShape(
         tasks,
         source,
         sink,
-        hasHotStandbys);
+        hasHotStandbys,
+        topology);
+  }
+
+  ClusterShape withTopology(Topology newTopology) {
+    return new ClusterShape(
+        machineCount,
+        workerCount,
+        partitionCount,
+        isFusionEnabled,
+        failureTimeout,
+        storage,
+        tasks,
+        source,
+        sink,
+        hasHotStandbys,
+        newTopology);
   }
 
   /** Returns this shape with buffers for {@code rateFactor} times the usual input. */
@@ -129,7 +174,8 @@ record ClusterShape(
         newTasks,
         source,
         sink,
-        hasHotStandbys);
+        hasHotStandbys,
+        topology);
   }
 
   private static int choose(RandomGenerator random, int... options) {

@@ -17,6 +17,8 @@ enum Feature {
   SPILLED_KEY_LOAD("runtime.state.KeySpiller#loadEntry"),
   STATE_IMPORT("runtime.restore.StateImport#importPartition"),
   STATE_MIGRATION("runtime.chain.StateMigration#convertState"),
+  RELAY_TIMEOUT("protocol.overlay.Overlay#handleTimeout"),
+  RELAY_DETOUR("protocol.overlay.Overlay#findDetour"),
   DEAD_LETTER("runtime.chain.DeadLetterGuard#createDeadLetter"),
   TIMER("simulation.jobs.Deferrer#onTimer"),
   IDLE_TIMER("api.library.WindowOperator#closeIdleWindow"),

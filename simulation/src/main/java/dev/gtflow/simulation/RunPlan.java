@@ -1,5 +1,6 @@
 package dev.gtflow.simulation;
 
+import dev.gtflow.protocol.overlay.Topology;
 import dev.gtflow.simulation.jobs.KeyDistribution;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +19,16 @@ record RunPlan(
     ClusterShape shape,
     Duration maxReadDelay,
     List<Fault> faults) {
+  /** Clusters of these sizes use relays only if they are told to. */
+  private static final List<Topology> TOPOLOGIES =
+      List.of(
+          Topology.AUTO,
+          Topology.AUTO,
+          Topology.AUTO,
+          Topology.CELLS,
+          Topology.CELLS,
+          Topology.GRID);
+
   /** Above the 9 machines of the other runs, so that a stripe has many data shards. */
   static final int MIN_WIDE_MACHINE_COUNT = 13;
 
@@ -41,7 +52,9 @@ record RunPlan(
       // These copy or convert state, so every run with a reference model has one of them.
       faults.add(choose(random, List.of(Fault.CODE_CHANGE, Fault.REPARTITION, Fault.BACKUP)));
     }
-    ClusterShape shape = ClusterShape.drawShape(random, drawMachineCount(random, faults));
+    ClusterShape shape =
+        ClusterShape.drawShape(random, drawMachineCount(random, faults))
+            .withTopology(TOPOLOGIES.get(random.nextInt(TOPOLOGIES.size())));
     if (random.nextBoolean()) {
       shape = shape.withStorage(shape.storage().withIndexedShardCount(random.nextInt(4)));
     }

@@ -336,7 +336,13 @@ final class SimulatedCluster {
             "",
             "");
     NodeSettings settings =
-        new NodeSettings(control, shape.storage(), shape.tasks(), shape.source(), shape.sink());
+        new NodeSettings(
+            control,
+            shape.storage(),
+            shape.tasks(),
+            shape.source(),
+            shape.sink(),
+            shape.topology());
     return new SimulatedNode(
         simulator, node.address(), settings, simulator.createDisk(), artifactLoader);
   }

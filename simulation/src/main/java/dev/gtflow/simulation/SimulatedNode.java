@@ -145,7 +145,12 @@ final class SimulatedNode {
   private void setControlSettings(ControlSettings control) {
     settings =
         new NodeSettings(
-            control, settings.storage(), settings.tasks(), settings.source(), settings.sink());
+            control,
+            settings.storage(),
+            settings.tasks(),
+            settings.source(),
+            settings.sink(),
+            settings.topology());
   }
 
   /** Sets the memory budget of later processes. */

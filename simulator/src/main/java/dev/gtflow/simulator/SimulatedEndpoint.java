@@ -11,9 +11,11 @@ import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireWriter;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,7 @@ final class SimulatedEndpoint implements Network {
   private final SimulatedLoop loop;
   private final SimulatedAdmission admission;
   private final Map<Peer, Connection> connections = new LinkedHashMap<>();
+  private final Set<Peer> peersWithOpenPacket = new HashSet<>();
   private @Nullable Receiver receiver;
   private boolean isOpen = true;
   private boolean sendsResets;
@@ -123,7 +126,9 @@ final class SimulatedEndpoint implements Network {
       return;
     }
     frameCount++;
-    simulator.chargeTime(network.getSendCostNanos());
+    boolean startsPacket = openPacket(peer);
+    writeCount += startsPacket ? 1 : 0;
+    simulator.chargeTime(network.computeSendCostNanos(Bytes.sumLengths(parts), startsPacket));
     SimulatedEndpoint listener = network.findEndpoint(peer);
     if (listener == null) {
       network.transmitControl(peer, address, () -> reportDisconnect(peer, DisconnectCause.REFUSED));
@@ -139,7 +144,6 @@ final class SimulatedEndpoint implements Network {
     WireWriter frame = new WireWriter((int) Bytes.sumLengths(parts));
     parts.forEach(frame::writeRaw);
     sentByteCount += frame.getSize();
-    writeCount++;
     connection.queuedBytes = getUnflushedBytes(connection) + frame.getSize();
     connection.lastSendNanos = simulator.nowNanos();
     connection.lastArrivalNanos =
@@ -148,7 +152,18 @@ final class SimulatedEndpoint implements Network {
             connection.remote.address,
             frame.getSize(),
             connection.lastArrivalNanos,
-            () -> handleArrival(connection, frame.toBytes(), isEstablished));
+            () -> handleArrival(connection, frame.toBytes(), isEstablished, startsPacket));
+  }
+
+  /** Returns whether a frame starts a packet. Without a cost for packets, each frame does. */
+  private boolean openPacket(Peer peer) {
+    if (!network.hasPacketCost()) {
+      return true;
+    }
+    if (peersWithOpenPacket.isEmpty()) {
+      loop.execute(peersWithOpenPacket::clear);
+    }
+    return peersWithOpenPacket.add(peer);
   }
 
   @Override
@@ -247,10 +262,11 @@ final class SimulatedEndpoint implements Network {
         address, caller.address, () -> caller.loop.enqueue(() -> result.complete(answer)));
   }
 
-  private void handleArrival(Connection connection, Bytes frame, boolean wasEstablished) {
+  private void handleArrival(
+      Connection connection, Bytes frame, boolean wasEstablished, boolean startsPacket) {
     SimulatedEndpoint remote = connection.remote;
     if (remote.isOpen) {
-      remote.receiveFrame(this, connection, frame);
+      remote.receiveFrame(this, connection, frame, startsPacket);
     } else if (remote.sendsResets || network.findEndpoint(connection.remoteName) != remote) {
       receiveReset(
           remote,
@@ -259,13 +275,14 @@ final class SimulatedEndpoint implements Network {
     }
   }
 
-  private void receiveFrame(SimulatedEndpoint sender, Connection outbound, Bytes frame) {
+  private void receiveFrame(
+      SimulatedEndpoint sender, Connection outbound, Bytes frame, boolean startsPacket) {
     loop.enqueue(
         () -> {
           frameCount++;
-          simulator.chargeTime(network.getReceiveCostNanos());
+          simulator.chargeTime(network.computeReceiveCostNanos(frame.length(), startsPacket));
           receivedByteCount += frame.length();
-          readCount++;
+          readCount += startsPacket ? 1 : 0;
           // A connection to another name is another socket, with a handshake of its own.
           Connection inbound = connections.get(outbound.localName);
           boolean isAccepted =

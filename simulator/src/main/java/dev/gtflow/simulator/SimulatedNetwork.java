@@ -48,6 +48,8 @@ public final class SimulatedNetwork {
   private long maxLatencyNanos = 700_000;
   private long sendCostNanos;
   private long receiveCostNanos;
+  private long packetCostNanos;
+  private long byteCostNanos;
   private long connectCostNanos;
   private long maxConnectDelayNanos;
   private long frameCount;
@@ -74,6 +76,15 @@ public final class SimulatedNetwork {
   public void setFrameCost(Duration sendCost, Duration receiveCost) {
     sendCostNanos = sendCost.toNanos();
     receiveCostNanos = receiveCost.toNanos();
+  }
+
+  /**
+   * Adds a cost at both ends for each packet, which holds the frames of one pass of the sender's
+   * loop to one peer, and for each byte.
+   */
+  public void setPacketCost(Duration packetCost, Duration byteCost) {
+    packetCostNanos = packetCost.toNanos();
+    byteCostNanos = byteCost.toNanos();
   }
 
   /** Makes each new connection cost both ends {@code cost}, and take up to {@code maxDelay}. */
@@ -160,12 +171,20 @@ public final class SimulatedNetwork {
     return byteCount;
   }
 
-  long getSendCostNanos() {
-    return sendCostNanos;
+  boolean hasPacketCost() {
+    return packetCostNanos > 0;
   }
 
-  long getReceiveCostNanos() {
-    return receiveCostNanos;
+  long computeSendCostNanos(long length, boolean startsPacket) {
+    return sendCostNanos + computePacketCostNanos(length, startsPacket);
+  }
+
+  long computeReceiveCostNanos(long length, boolean startsPacket) {
+    return receiveCostNanos + computePacketCostNanos(length, startsPacket);
+  }
+
+  private long computePacketCostNanos(long length, boolean startsPacket) {
+    return length * byteCostNanos + (startsPacket ? packetCostNanos : 0);
   }
 
   SimulatedEndpoint attach(Peer address, Permission permission, SimulatedLoop loop) {

@@ -21,6 +21,11 @@ public interface LogService {
   /** Returns the most members that a new segment may have. */
   int getMaxStripeWidth();
 
+  /** Returns how long this node's latest appends took, apart from an outlier; 0 without any. */
+  default long getCommitLatencyNanos() {
+    return 0;
+  }
+
   /** Returns why a log that is open, or being opened, on this node makes no progress. */
   Optional<String> findStallCause(LogId log);
 }

@@ -149,7 +149,7 @@ public final class LinkChecker {
         nodeIds
             .distinct()
             .flatMap(nodeId -> replica.findNode(nodeId).stream())
-            .filter(NodeInfo::isRunning)
+            .filter(node -> node.isRunning() && reachability.hasDirectLink(node))
             .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(peers, random);
     return peers;

@@ -112,8 +112,16 @@ public final class ReachabilityTracker implements FailureReporter {
   @Override
   public void reportUnresponsive(String nodeId) {
     if (!recentlyAliveIds.contains(nodeId)) {
-      replica.findNode(nodeId).ifPresent(this::startProbing);
+      replica.findNode(nodeId).filter(this::hasDirectLink).ifPresent(this::startProbing);
     }
+  }
+
+  /**
+   * Returns false if this node reaches {@code node} only through relays. A probe would then open a
+   * connection that nothing else needs; the relays probe their own neighbors.
+   */
+  boolean hasDirectLink(NodeInfo node) {
+    return !context.messenger().isOnlyRelayed(node.address());
   }
 
   /** Returns the running nodes whose addresses refuse connections. */

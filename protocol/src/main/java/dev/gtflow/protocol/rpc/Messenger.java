@@ -13,6 +13,7 @@ import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.net.Route;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.MalformedDataException;
@@ -71,6 +72,7 @@ public final class Messenger {
   private final FrameCounters sentFrames = new FrameCounters("sent");
   private final FrameCounters receivedFrames = new FrameCounters("received");
   private FrameRouter router = FrameRouter.NONE;
+  private Route inboundRoute = Route.DIRECT;
   private Predicate<Peer> isOfOtherHistory = peer -> false;
   private IntSupplier featureLevel = () -> FormatLevel.MIN_RUNNING;
 
@@ -117,6 +119,26 @@ public final class Messenger {
   /** See {@link Network#getQueuedBytes}. Retransmitting is useless while this is positive. */
   public long getQueuedBytes(Peer peer) {
     return network.getQueuedBytes(peer);
+  }
+
+  /** Like {@link #getQueuedBytes}, with the queue of the first relay towards {@code peer}. */
+  public long getRoutedQueuedBytes(Peer peer) {
+    return network.getQueuedBytes(peer) + router.getQueuedBytes(peer);
+  }
+
+  /** See {@link FrameRouter#isRelayed}. */
+  public boolean isRelayed(Peer peer, long byteCount) {
+    return router.isRelayed(peer, byteCount);
+  }
+
+  /** Returns whether small frames to {@code peer} are relayed, and it has no connection. */
+  public boolean isOnlyRelayed(Peer peer) {
+    return router.isRelayed(peer, 0) && getLastReceiveNanos(peer) == Network.NEVER;
+  }
+
+  /** See {@link FrameRouter#getRerouteNanos}. */
+  public long getRerouteNanos() {
+    return router.getRerouteNanos();
   }
 
   /** See {@link Network#getConnectNanos}. Frames that were sent earlier may be lost. */
@@ -178,6 +200,7 @@ public final class Messenger {
     boolean isUrgent = getMessageType(type).urgent();
     Dispatcher dispatcher =
         (sender, callId, request) -> {
+          Route route = inboundRoute;
           CompletableFuture<? extends Record> result;
           try {
             result = handler.apply(sender, type.cast(request));
@@ -187,28 +210,25 @@ public final class Messenger {
           Executor executor = result.isDone() ? Runnable::run : loop;
           Futures.onCompletion(
               result,
-              (response, failure) -> respond(sender, callId, response, failure, isUrgent),
+              (response, failure) -> respond(sender, callId, response, failure, isUrgent, route),
               executor);
         };
     register(new Handler(type, required, dispatcher));
   }
 
   public void send(Peer peer, Message message) {
+    send(peer, message, Route.DIRECT);
+  }
+
+  /** Each relay on {@code route} adds a few milliseconds. A large frame is sent directly. */
+  public void send(Peer peer, Message message, Route route) {
     MessageType type = getMessageType(message.getClass());
-    transmit(peer, type.id(), NO_CALL, message, type.urgent());
+    transmit(peer, type.id(), NO_CALL, message, type.urgent(), route);
   }
 
-  /**
-   * Like {@link #send}, but the message may go through this machine's server, which adds a few
-   * milliseconds. That server may not reach {@code peer}, so retransmit with {@link #send}.
-   */
-  public void sendForwardable(Peer peer, Message message) {
-    routeMessage(peer, message, /* isReply= */ false);
-  }
-
-  /** Sends a message back along the path of the last frame from {@code peer}. */
-  public void sendReply(Peer peer, Message message) {
-    routeMessage(peer, message, /* isReply= */ true);
+  /** Returns the route of the message whose handler is running, which a reply should take too. */
+  public Route getInboundRoute() {
+    return inboundRoute;
   }
 
   /** Refuses the messages of the matching peers, except {@link MessageType#crossesHistories}. */
@@ -221,8 +241,21 @@ public final class Messenger {
   }
 
   /** Handles a frame that the router has received from the node at {@code origin}. */
-  public void deliverForwardedFrame(Peer origin, Bytes frame) {
-    receiver.onFrame(origin, Permission.NODE, frame);
+  public void deliverForwardedFrame(Peer origin, Bytes frame, Route route) {
+    inboundRoute = route;
+    try {
+      receiver.onFrame(origin, Permission.NODE, frame);
+    } finally {
+      inboundRoute = Route.DIRECT;
+    }
+  }
+
+  /** Fails the relayed calls to a process that has ended, since no disconnection will. */
+  public void failRelayedCalls(Peer peer) {
+    loop.execute(
+        () ->
+            calls.failRelayed(
+                peer, new RequestException(RequestException.DISCONNECTED, peer + " is down")));
   }
 
   /**
@@ -231,10 +264,23 @@ public final class Messenger {
    */
   public <R extends Record> CompletableFuture<R> call(
       Peer peer, Message request, Class<R> responseType, long timeoutNanos) {
+    return call(peer, request, responseType, timeoutNanos, Route.DIRECT);
+  }
+
+  /** The response takes {@code route} too, unless it is large. */
+  public <R extends Record> CompletableFuture<R> call(
+      Peer peer, Message request, Class<R> responseType, long timeoutNanos, Route route) {
     MessageType type = getMessageType(request.getClass());
     CompletableFuture<R> future = new CompletableFuture<>();
-    long callId = calls.add(peer, request.getClass(), responseType, future, timeoutNanos);
-    transmit(peer, type.id(), callId, request, type.urgent());
+    long callId =
+        calls.add(
+            peer,
+            route != Route.DIRECT && isRelayed(peer, 0),
+            request.getClass(),
+            responseType,
+            future,
+            timeoutNanos);
+    transmit(peer, type.id(), callId, request, type.urgent(), route);
     return future;
   }
 
@@ -259,47 +305,49 @@ public final class Messenger {
   }
 
   private void respond(
-      Peer peer, long callId, Record response, @Nullable Throwable failure, boolean isUrgent) {
+      Peer peer,
+      long callId,
+      Record response,
+      @Nullable Throwable failure,
+      boolean isUrgent,
+      Route route) {
     if (failure != null) {
-      sendFailure(peer, callId, failure);
+      sendFailure(peer, callId, failure, route);
       return;
     }
     try {
-      transmit(peer, RESPONSE_TYPE, callId, response, isUrgent);
+      transmit(peer, RESPONSE_TYPE, callId, response, isUrgent, route);
     } catch (RuntimeException e) {
-      sendFailure(peer, callId, e);
+      sendFailure(peer, callId, e, route);
     }
   }
 
-  private void sendFailure(Peer peer, long callId, Throwable cause) {
+  private void sendFailure(Peer peer, long callId, Throwable cause, Route route) {
     RequestException failure = RequestException.from(cause);
     if (failure.getCode().equals(RequestException.INTERNAL)) {
       LOG.error("a request from {} failed unexpectedly", peer, cause);
     }
     if (callId != NO_CALL) {
       transmit(
-          peer, FAILURE_TYPE, callId, new Failure(failure.getCode(), failure.getMessage()), true);
+          peer,
+          FAILURE_TYPE,
+          callId,
+          new Failure(failure.getCode(), failure.getMessage()),
+          true,
+          route);
     }
   }
 
-  private void routeMessage(Peer peer, Message message, boolean isReply) {
-    if (peer.equals(getLocalPeer())) {
-      send(peer, message);
-      return;
-    }
-    MessageType type = getMessageType(message.getClass());
-    List<Bytes> parts = encodeFrame(peer, type.id(), NO_CALL, message);
-    if (!router.tryForwardFrame(peer, parts, isReply)) {
-      network.send(peer, parts, type.urgent());
-    }
-  }
-
-  private void transmit(Peer peer, int typeId, long callId, Object body, boolean isUrgent) {
+  private void transmit(
+      Peer peer, int typeId, long callId, Object body, boolean isUrgent, Route route) {
     if (peer.equals(getLocalPeer())) {
       loop.execute(() -> deliver(peer, typeId, callId, body));
       return;
     }
-    network.send(peer, encodeFrame(peer, typeId, callId, body), isUrgent);
+    List<Bytes> parts = encodeFrame(peer, typeId, callId, body);
+    if (route == Route.DIRECT || !router.tryForwardFrame(peer, parts, route)) {
+      network.send(peer, parts, isUrgent);
+    }
   }
 
   private List<Bytes> encodeFrame(Peer peer, int typeId, long callId, Object body) {
@@ -348,7 +396,8 @@ public final class Messenger {
 
   private void refuseUnknownType(Peer sender, int typeId, long callId) {
     String message = getLocalPeer() + " is starting, or does not serve message type " + typeId;
-    sendFailure(sender, callId, new RequestException(RequestException.UNAVAILABLE, message));
+    sendFailure(
+        sender, callId, new RequestException(RequestException.UNAVAILABLE, message), inboundRoute);
   }
 
   private final class FrameReceiver implements Network.Receiver {
@@ -413,12 +462,23 @@ public final class Messenger {
                 + handler.required()
                 + ", but this token has "
                 + permission;
-        sendFailure(sender, callId, new RequestException(RequestException.FORBIDDEN, message));
+        sendFailure(
+            sender,
+            callId,
+            new RequestException(RequestException.FORBIDDEN, message),
+            inboundRoute);
         return null;
       }
-      if (isOfOtherHistory.test(sender) && !getMessageType(handler.type()).crossesHistories()) {
+      // The router has compared the histories, and the sender's handshake may be long past.
+      if (inboundRoute == Route.DIRECT
+          && isOfOtherHistory.test(sender)
+          && !getMessageType(handler.type()).crossesHistories()) {
         String message = sender + " and " + getLocalPeer() + " have different history ids";
-        sendFailure(sender, callId, new RequestException(RequestException.UNAVAILABLE, message));
+        sendFailure(
+            sender,
+            callId,
+            new RequestException(RequestException.UNAVAILABLE, message),
+            inboundRoute);
         return null;
       }
       return handler.type();

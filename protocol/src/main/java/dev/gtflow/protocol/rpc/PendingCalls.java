@@ -11,13 +11,19 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The requests that await a response. Each leaves by its response, timeout or disconnection. */
 final class PendingCalls {
   /** One outstanding request. */
-  record Call<R>(Peer peer, Class<R> responseType, CompletableFuture<R> future, Cancellable timer) {
+  record Call<R>(
+      Peer peer,
+      boolean isRelayed,
+      Class<R> responseType,
+      CompletableFuture<R> future,
+      Cancellable timer) {
     void complete(Object response) {
       future.complete(responseType.cast(response));
     }
@@ -36,6 +42,7 @@ final class PendingCalls {
   /** Registers a call and returns its positive identifier. */
   <R> long add(
       Peer peer,
+      boolean isRelayed,
       Class<?> requestType,
       Class<R> responseType,
       CompletableFuture<R> future,
@@ -53,7 +60,8 @@ final class PendingCalls {
           fail(callId, new RequestException(RequestException.TIMEOUT, message));
         };
     calls.put(
-        callId, new Call<>(peer, responseType, future, loop.schedule(timeoutNanos, onTimeout)));
+        callId,
+        new Call<>(peer, isRelayed, responseType, future, loop.schedule(timeoutNanos, onTimeout)));
     return callId;
   }
 
@@ -76,10 +84,18 @@ final class PendingCalls {
   }
 
   void failAll(Peer peer, RequestException failure) {
+    failMatching(call -> call.peer().equals(peer), failure);
+  }
+
+  void failRelayed(Peer peer, RequestException failure) {
+    failMatching(call -> call.isRelayed() && call.peer().equals(peer), failure);
+  }
+
+  private void failMatching(Predicate<Call<?>> isMatching, RequestException failure) {
     List<Long> callIds = new ArrayList<>();
     calls.forEach(
         (callId, call) -> {
-          if (call.peer().equals(peer)) {
+          if (isMatching.test(call)) {
             callIds.add(callId);
           }
         });

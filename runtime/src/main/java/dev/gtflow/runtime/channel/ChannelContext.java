@@ -4,6 +4,7 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Route;
 
 /** The task that a channel's end belongs to. Every method is called on that task's loop. */
 public interface ChannelContext {
@@ -15,8 +16,8 @@ public interface ChannelContext {
 
   void send(Peer peer, Message message);
 
-  /** Sends a small message that may take another path, and so be overtaken by later ones. */
-  default void sendForwardable(Peer peer, Message message) {
+  /** Sends a message that may be relayed, and so be overtaken by later ones. */
+  default void send(Peer peer, Message message, Route route) {
     send(peer, message);
   }
 

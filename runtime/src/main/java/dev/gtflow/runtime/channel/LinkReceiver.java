@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.channel;
 
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Route;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -302,11 +303,8 @@ final class LinkReceiver {
     AckFrame ack =
         new AckFrame(
             session.header(), serialNumber, kind, committed, received, reportedCreditLimit);
-    if (kind == AckFrame.Kind.DELAYED) {
-      shared.context().sendForwardable(session.address(), ack);
-    } else {
-      shared.context().send(session.address(), ack);
-    }
+    Route route = kind == AckFrame.Kind.DELAYED ? Route.PRIMARY : Route.SECONDARY;
+    shared.context().send(session.address(), ack, route);
     shared.metrics().ackFrames.increment();
   }
 }

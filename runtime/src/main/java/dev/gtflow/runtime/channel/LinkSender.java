@@ -2,6 +2,7 @@ package dev.gtflow.runtime.channel;
 
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Route;
 import dev.gtflow.protocol.route.JobRoutes.Owner;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.concurrent.TimeUnit;
@@ -18,7 +19,7 @@ final class LinkSender {
   private static final int MAX_BACKOFF_EXPONENT = 3;
 
   /** A link with more unacknowledged data uses its own connection, which keeps frames in order. */
-  private static final int MAX_FORWARDED_BYTES = 8 << 10;
+  private static final int MAX_FORWARDED_BYTES = 64 << 10;
 
   private final ChannelDescriptor channel;
   private final ChannelContext context;
@@ -204,11 +205,9 @@ final class LinkSender {
             isAckUrgent(),
             records);
     boolean isNewData = sent >= highestSent && frame.isDeferrable();
-    if (isNewData && end - buffer.getStart() <= MAX_FORWARDED_BYTES) {
-      context.sendForwardable(location.address(), frame);
-    } else {
-      context.send(location.address(), frame);
-    }
+    Route route = isNewData ? Route.PRIMARY : Route.SECONDARY;
+    boolean isSmall = end - buffer.getStart() <= MAX_FORWARDED_BYTES;
+    context.send(location.address(), frame, isSmall ? route : Route.DIRECT);
     metrics.dataFrames.increment();
     metrics.sentBytes.add(records.length());
     metrics.replayedBytes.add(Math.max(0, Math.min(end, highestSent) - sent));

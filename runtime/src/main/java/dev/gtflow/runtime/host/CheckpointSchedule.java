@@ -8,8 +8,8 @@ import dev.gtflow.runtime.spec.TaskSettings;
 /**
  * The checkpoint intervals of one job. Each is the configured interval times a power of two, so the
  * ticks of all tasks and producers coincide. A checkpoint costs two messages per member of its
- * stripe, whatever its size, so the intervals grow with the stripe width and with the tasks per
- * machine. See journal/checkpoint-intervals.md.
+ * stripe, whatever its size, so unless relays combine them, the intervals grow with the stripe
+ * width and with the tasks per machine. See journal/checkpoint-intervals.md.
  *
  * @param phaseNanos how long after a multiple of the interval a tick falls. Producers send at round
  *     wall-clock times, and their batches should arrive just before a tick.
@@ -26,8 +26,13 @@ record CheckpointSchedule(long sourceNanos, long downstreamNanos, long phaseNano
   private static final long BURST_NANOS_PER_MEMBER = MILLISECONDS.toNanos(4);
 
   static CheckpointSchedule computeSchedule(
-      TaskSettings settings, int taskCount, int serverCount, int stripeWidth) {
+      TaskSettings settings, int taskCount, int serverCount, int stripeWidth, boolean isRelayed) {
     long baseNanos = settings.sourceCheckpointInterval().toNanos();
+    long phaseNanos = (taskCount > ScheduleRules.MAX_NARROW_FAN_OUT ? 2 : 1) * baseNanos / 5;
+    if (isRelayed && stripeWidth > MAX_NARROW_STRIPE_WIDTH) {
+      // The writes of a tick then do not depend on the stripe's width.
+      return new CheckpointSchedule(baseNanos, baseNanos / 2, phaseNanos);
+    }
     boolean hasManyShards =
         (long) taskCount * stripeWidth > (long) MAX_UNSCALED_SHARD_COUNT * serverCount;
     long sourceNanos =
@@ -43,6 +48,17 @@ record CheckpointSchedule(long sourceNanos, long downstreamNanos, long phaseNano
     return new CheckpointSchedule(
         Math.max(sourceNanos, Math.min(wideNanos, 2 * baseNanos)),
         Math.max(downstreamNanos, wideNanos),
-        (taskCount > ScheduleRules.MAX_NARROW_FAN_OUT ? 2 : 1) * baseNanos / 5);
+        phaseNanos);
+  }
+
+  /**
+   * Returns the length up to which commits that take {@code commitNanos} double the intervals. A
+   * wide stripe's commit is slow because its members are busy with other commits, so starting them
+   * faster than they end only lengthens the queues. A narrow one waits for its disks instead.
+   */
+  static long computeIntervalLimitNanos(int stripeWidth, long commitNanos) {
+    return stripeWidth <= MAX_NARROW_STRIPE_WIDTH
+        ? 0
+        : Math.min(ScheduleRules.MAX_EXTENDED_INTERVAL_NANOS, commitNanos * 3 / 2);
   }
 }

@@ -5,6 +5,7 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.Route;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.runtime.channel.AckFrame;
 import dev.gtflow.runtime.channel.ChannelMetrics;
@@ -104,7 +105,7 @@ final class FrameDispatcher {
       return false;
     }
     rejectionCounter.increment();
-    services.messenger().send(peer, new EpochRejection(task, knownEpoch));
+    services.messenger().send(peer, new EpochRejection(task, knownEpoch), Route.SECONDARY);
     return true;
   }
 

@@ -204,19 +204,25 @@ public final class TaskHost {
   }
 
   private TaskHandle startTask(TaskSpec spec, @Nullable LogFollower follower) {
+    int stripeWidth = services.logService().getMaxStripeWidth();
     CheckpointSchedule schedule =
         CheckpointSchedule.computeSchedule(
             settings,
             spec.plan().countTasks(),
             services.cluster().getServers().size(),
-            services.logService().getMaxStripeWidth());
+            stripeWidth,
+            services.messenger().getRerouteNanos() > 0);
     boolean hasSource = spec.hasSource();
     long intervalNanos = hasSource ? schedule.sourceNanos() : schedule.downstreamNanos();
     TickSchedule ticks =
         new TickSchedule(
             intervalNanos,
             wallClockOffsetNanos - schedule.phaseNanos(),
-            () -> tasks.getIntervalLimitNanos(spec.id().jobId()));
+            () ->
+                Math.max(
+                    tasks.getIntervalLimitNanos(spec.id().jobId()),
+                    CheckpointSchedule.computeIntervalLimitNanos(
+                        stripeWidth, services.logService().getCommitLatencyNanos())));
     TaskHandle handle =
         new TaskHandle(
             spec, services, stateMemory, replayLimiter, ticks, startedTaskCount++, follower);

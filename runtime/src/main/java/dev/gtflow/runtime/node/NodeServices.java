@@ -6,6 +6,9 @@ import dev.gtflow.protocol.env.ClusterClock;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.net.Message;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Route;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.storage.LogService;
 
@@ -42,5 +45,13 @@ public record NodeServices(
 
   public EventLoop getMainLoop() {
     return environment.getMainLoop();
+  }
+
+  /** Only the replies to messages on {@link Route#PRIMARY} may wait for the next socket poll. */
+  public void sendTaskMessage(Peer peer, Message message, Route route) {
+    messenger.send(peer, message, route);
+    if (route != Route.PRIMARY) {
+      messenger.expectReply();
+    }
   }
 }

@@ -11,6 +11,7 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Route;
 import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.chain.KeyImage;
 import dev.gtflow.runtime.chain.StageFailure;
@@ -307,16 +308,12 @@ public final class Task implements TaskContext, ChannelContext {
 
   @Override
   public void send(Peer peer, Message message) {
-    executeOnMainLoop(
-        () -> {
-          services.messenger().send(peer, message);
-          services.messenger().expectReply();
-        });
+    send(peer, message, Route.DIRECT);
   }
 
   @Override
-  public void sendForwardable(Peer peer, Message message) {
-    executeOnMainLoop(() -> services.messenger().sendForwardable(peer, message));
+  public void send(Peer peer, Message message, Route route) {
+    executeOnMainLoop(() -> services.sendTaskMessage(peer, message, route));
   }
 
   @Override

@@ -23,9 +23,35 @@ class CheckpointScheduleTest {
       int taskCount, int serverCount, int stripeWidth, long sourceMillis, int ticksPerSourceTick) {
     CheckpointSchedule schedule =
         CheckpointSchedule.computeSchedule(
-            TaskSettings.DEFAULT, taskCount, serverCount, stripeWidth);
+            TaskSettings.DEFAULT, taskCount, serverCount, stripeWidth, /* isRelayed= */ false);
 
     assertThat(schedule.sourceNanos()).isEqualTo(MILLISECONDS.toNanos(sourceMillis));
     assertThat(schedule.downstreamNanos() * ticksPerSourceTick).isEqualTo(schedule.sourceNanos());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,500,500", "true,250,125"})
+  void relaysKeepTheIntervalsOfAWideStripeShort(
+      boolean isRelayed, long sourceMillis, long downstreamMillis) {
+    CheckpointSchedule schedule =
+        CheckpointSchedule.computeSchedule(TaskSettings.DEFAULT, 400, 400, 256, isRelayed);
+
+    assertThat(schedule.sourceNanos()).isEqualTo(MILLISECONDS.toNanos(sourceMillis));
+    assertThat(schedule.downstreamNanos()).isEqualTo(MILLISECONDS.toNanos(downstreamMillis));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"256,100,250", "256,400,500", "256,800,1000", "256,20000,2000", "9,800,250"})
+  void slowCommitsOfAWideStripeExtendTheInterval(
+      int stripeWidth, long commitMillis, long intervalMillis) {
+    TickSchedule ticks =
+        new TickSchedule(
+            MILLISECONDS.toNanos(250),
+            0,
+            () ->
+                CheckpointSchedule.computeIntervalLimitNanos(
+                    stripeWidth, MILLISECONDS.toNanos(commitMillis)));
+
+    assertThat(ticks.getExtendedIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(intervalMillis));
   }
 }

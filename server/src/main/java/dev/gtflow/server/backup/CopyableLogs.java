@@ -49,6 +49,11 @@ public final class CopyableLogs implements LogService {
   }
 
   @Override
+  public long getCommitLatencyNanos() {
+    return service.getCommitLatencyNanos();
+  }
+
+  @Override
   public Optional<String> findStallCause(LogId id) {
     return service.findStallCause(id);
   }

@@ -28,7 +28,6 @@ final class HistoryFence {
     }
   }
 
-  /** Frames that a server forwards from this peer are then checked by that server alone. */
   void forgetPeer(Peer address) {
     nodes.remove(address);
   }

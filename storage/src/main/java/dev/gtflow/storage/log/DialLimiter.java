@@ -56,7 +56,7 @@ final class DialLimiter {
     List<Member> batch = List.copyOf(members.subList(0, Math.min(BATCH_SIZE, members.size())));
     batch.forEach(waitingMembers::remove);
     dialedMembers.addAll(batch);
-    // The probe opens the connection.
+    // The probe opens the connection or, if small frames are relayed, the next large one does.
     batch.forEach(member -> failures.reportUnresponsive(member.nodeId()));
     loop.schedule(DIAL_LIFETIME_NANOS, () -> batch.forEach(dialedMembers::remove));
     if (!waitingMembers.isEmpty()) {

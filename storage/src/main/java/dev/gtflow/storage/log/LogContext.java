@@ -13,6 +13,7 @@ import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Route;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.storage.StorageSettings;
 import dev.gtflow.storage.witness.PositionWitness;
@@ -63,14 +64,27 @@ record LogContext(
 
   /** Returns false if the caller must skip {@code member} until its next retry. */
   boolean tryContact(Segment segment, Member member) {
+    return tryContact(segment, member, 0);
+  }
+
+  /** The same for a frame of about {@code byteCount} bytes, which may be too large for relays. */
+  boolean tryContact(Segment segment, Member member, int byteCount) {
     return segment.members().size() <= StripeGroups.BASE_MAX_WIDTH
-        || isConnected(member)
+        || isConnected(member, byteCount)
         || dials.tryDial(member);
   }
 
+  /** Returns whether a small frame to {@code member} needs no new connection. */
   boolean isConnected(Member member) {
+    return isConnected(member, 0);
+  }
+
+  private boolean isConnected(Member member, int byteCount) {
     return findAddress(member)
-        .filter(address -> messenger.getLastReceiveNanos(address) != Network.NEVER)
+        .filter(
+            address ->
+                messenger.isRelayed(address, byteCount)
+                    || messenger.getLastReceiveNanos(address) != Network.NEVER)
         .isPresent();
   }
 
@@ -90,7 +104,8 @@ record LogContext(
                         replyType,
                         messenger.isCongested(address)
                             ? 4 * CALL_TIMEOUT_NANOS
-                            : CALL_TIMEOUT_NANOS))
+                            : CALL_TIMEOUT_NANOS,
+                        Route.SECONDARY))
             .orElseGet(() -> CompletableFuture.completedFuture(null)),
         (reply, failure) -> loop.execute(() -> callback.accept(Optional.ofNullable(reply))));
   }

@@ -48,6 +48,9 @@ final class MemberSelector {
   private Set<Member> currentMembers = new HashSet<>();
   private int quotaServerCount;
   private long lastExclusionEndNanos;
+  private long lastCommitNanos;
+  private long sustainedCommitNanos;
+  private long lastCommitEndNanos;
   // Starts high, because a JVM's first commits are slow.
   private long meanCommitNanos = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -144,14 +147,24 @@ final class MemberSelector {
   void recordCommitLatency(long nanos, boolean isAfterRetries) {
     long maxNanos = isAfterRetries ? MAX_SLOW_TIMEOUT_NANOS : getSlowTimeoutNanos();
     meanCommitNanos += (Math.min(nanos, maxNanos) - meanCommitNanos) / 16;
+    sustainedCommitNanos = Math.min(nanos, lastCommitNanos);
+    lastCommitNanos = nanos;
+    lastCommitEndNanos = loop.nowNanos();
+  }
+
+  /** Returns the lower of the last two latencies, which ignores an outlier; 0 once they are old. */
+  long getSustainedCommitNanos() {
+    return loop.nowNanos() - lastCommitEndNanos < MAX_SLOW_TIMEOUT_NANOS ? sustainedCommitNanos : 0;
   }
 
   /** Returns the silence after which a member that delays a quorum counts as slow. */
   long getSlowTimeoutNanos() {
     long timeoutNanos =
         Math.max(MIN_SLOW_TIMEOUT_NANOS, Math.min(5 * meanCommitNanos, MIN_EXCLUSION_NANOS / 2));
-    // A timeout near the usual latency would exclude every member in turn.
-    return Math.max(timeoutNanos, Math.min(3 * meanCommitNanos, MAX_SLOW_TIMEOUT_NANOS));
+    // A timeout near the usual latency would exclude every member in turn, and one near the time to
+    // bypass a failed relay would exclude all members behind that relay.
+    long minNanos = Math.max(3 * meanCommitNanos, 2 * messenger.getRerouteNanos());
+    return Math.max(timeoutNanos, Math.min(minNanos, MAX_SLOW_TIMEOUT_NANOS));
   }
 
   /** Returns whether all members of {@code segment} belong to one of the present stripe groups. */

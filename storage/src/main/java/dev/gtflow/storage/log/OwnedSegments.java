@@ -6,6 +6,7 @@ import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.cluster.SegmentId;
 import dev.gtflow.protocol.cluster.SegmentList;
 import dev.gtflow.protocol.net.Futures;
+import dev.gtflow.protocol.net.Route;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.storage.shard.ShardMessages.DiscardSegments;
 import java.util.ArrayDeque;
@@ -121,7 +122,9 @@ final class OwnedSegments {
     DiscardSegments discard =
         new DiscardSegments(new SegmentId(log, epoch, lastPublishedAttempt + 1), segment.id());
     for (Member member : segment.members()) {
-      context.findAddress(member).ifPresent(address -> context.messenger().send(address, discard));
+      context
+          .findAddress(member)
+          .ifPresent(address -> context.messenger().send(address, discard, Route.SECONDARY));
     }
   }
 

@@ -5,6 +5,7 @@ import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.metrics.PhaseTimer;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Route;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.storage.coding.ReedSolomon;
 import dev.gtflow.storage.journal.LogMarks;
@@ -16,7 +17,9 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -88,6 +91,7 @@ final class SegmentWriter {
   private final PhaseTimer quorumTimer;
   private final Deque<Bytes> waitingEntries = new ArrayDeque<>();
   private final NavigableMap<Long, InFlightEntry> window = new TreeMap<>();
+  private final Map<String, Integer> memberIndexes = new HashMap<>();
   private final BitSet fullMask = new BitSet();
   private int maxWindowEntries;
   private long windowBytes;
@@ -115,6 +119,7 @@ final class SegmentWriter {
     sendTimer = new PhaseTimer(context.metrics(), "append", "encode");
     quorumTimer = new PhaseTimer(context.metrics(), "append", "quorum");
     quorumIndex = segment.firstIndex();
+    segment.members().forEach(member -> memberIndexes.put(member.nodeId(), memberIndexes.size()));
   }
 
   Segment getSegment() {
@@ -147,7 +152,7 @@ final class SegmentWriter {
     if (entry == null || !result.segment().equals(segment.id())) {
       return;
     }
-    int memberIndex = findMemberIndex(sender.nodeId());
+    int memberIndex = memberIndexes.getOrDefault(sender.nodeId(), -1);
     if (memberIndex < 0) {
       return;
     }
@@ -170,15 +175,6 @@ final class SegmentWriter {
     waitingEntries.clear();
     window.clear();
     updateTimer();
-  }
-
-  private int findMemberIndex(String nodeId) {
-    for (int index = 0; index < segment.members().size(); index++) {
-      if (segment.members().get(index).nodeId().equals(nodeId)) {
-        return index;
-      }
-    }
-    return -1;
   }
 
   private void advanceQuorumIndex() {
@@ -215,17 +211,22 @@ final class SegmentWriter {
               data.length(),
               code.encodeEntry(data),
               context.loop().nowNanos());
-      // Retransmitting shortly before members count as slow repairs a lost message in time.
-      entry.retransmitTick =
-          Math.min(
-              MAX_RETRANSMIT_TICKS,
-              (int) (context.selector().getSlowTimeoutNanos() / TICK_NANOS) - 1);
+      entry.retransmitTick = countTicksUntilRetransmission();
       window.put(entry.index, entry);
       windowBytes += entry.length;
       sendShards(entry);
       sendTimer.recordNanos(context.loop().nowNanos() - startNanos);
     }
     updateTimer();
+  }
+
+  /** Retransmitting shortly before members count as slow repairs a lost message in time. */
+  private int countTicksUntilRetransmission() {
+    int slowTicks = (int) (context.selector().getSlowTimeoutNanos() / TICK_NANOS);
+    // A relayed shard and its result take several ticks, and relays repeat what a failed one held.
+    return context.messenger().getRerouteNanos() > 0
+        ? slowTicks * 2 / 3
+        : Math.min(MAX_RETRANSMIT_TICKS, slowTicks - 1);
   }
 
   private void sendShards(InFlightEntry entry) {
@@ -244,8 +245,8 @@ final class SegmentWriter {
               : MAX_QUEUED_BYTES;
       Peer address = context.findAddress(member).orElse(null);
       if (address != null
-          && context.tryContact(segment, member)
-          && context.messenger().getQueuedBytes(address) < maxQueuedBytes) {
+          && context.tryContact(segment, member, entry.shards.get(index).length())
+          && context.messenger().getRoutedQueuedBytes(address) < maxQueuedBytes) {
         entry.sentMask.set(index);
         entry.lastSendNanos[index] = context.loop().nowNanos();
         entry.retransmissionMask.clear(index);
@@ -259,11 +260,9 @@ final class SegmentWriter {
                 entry.index,
                 shard,
                 listener.mayUseReserve(entry.index));
-        if (isRetransmission) {
-          context.messenger().send(address, append);
-        } else {
-          context.messenger().sendForwardable(address, append);
-        }
+        context
+            .messenger()
+            .send(address, append, isRetransmission ? Route.SECONDARY : Route.PRIMARY);
       }
     }
   }
@@ -288,11 +287,13 @@ final class SegmentWriter {
     timer = null;
     silentTickCount++;
     boolean isCongested = isDelayedByCongestion();
+    // While relayed results still arrive, the missing ones are probably queued behind them.
+    boolean isFlowing = silentTickCount * TICK_NANOS < context.messenger().getRerouteNanos();
     for (InFlightEntry entry : window.values()) {
       entry.tickCount++;
       if (entry.confirmedMask.cardinality() < segment.writeQuorum()) {
         if (entry.tickCount >= entry.retransmitTick) {
-          scheduleRetransmissions(entry, isCongested);
+          scheduleRetransmissions(entry, isCongested || isFlowing);
         }
         sendShards(entry);
       }
@@ -303,14 +304,15 @@ final class SegmentWriter {
     }
   }
 
-  private void scheduleRetransmissions(InFlightEntry entry, boolean isCongested) {
+  private void scheduleRetransmissions(InFlightEntry entry, boolean isOnlyDelayed) {
     BitSet dueMask = new BitSet();
     for (int index = 0; index < segment.members().size(); index++) {
       dueMask.set(
-          index, !entry.confirmedMask.get(index) && (!isCongested || mayBeLost(entry, index)));
+          index, !entry.confirmedMask.get(index) && (!isOnlyDelayed || mayBeLost(entry, index)));
     }
     if (!dueMask.isEmpty()) {
-      entry.retransmitTick += Math.min(entry.tickCount, MAX_RETRANSMIT_TICKS);
+      int maxGapTicks = Math.max(MAX_RETRANSMIT_TICKS, countTicksUntilRetransmission());
+      entry.retransmitTick = entry.tickCount + Math.min(entry.tickCount, maxGapTicks);
       entry.retransmissionMask.or(dueMask);
     }
   }

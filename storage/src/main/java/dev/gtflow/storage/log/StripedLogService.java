@@ -103,6 +103,11 @@ public final class StripedLogService implements LogService {
   }
 
   @Override
+  public long getCommitLatencyNanos() {
+    return context.selector().getSustainedCommitNanos();
+  }
+
+  @Override
   public Optional<String> findStallCause(LogId id) {
     return findLog(id).flatMap(StripedLog::findStallCause);
   }

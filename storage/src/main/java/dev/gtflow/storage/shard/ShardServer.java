@@ -14,6 +14,7 @@ import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.net.Route;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.storage.StorageSettings;
 import dev.gtflow.storage.journal.Journal;
@@ -52,6 +53,19 @@ public final class ShardServer {
   private static final long COLLECTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long CORRUPTION_REPORT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private record ReplyPath(Peer owner, Route route) {
+    // The generated methods are slow without C2; see journal/forwarding.md.
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof ReplyPath that && route == that.route && owner.equals(that.owner);
+    }
+
+    @Override
+    public int hashCode() {
+      return owner.hashCode() * 3 + route.ordinal();
+    }
+  }
+
   private final Environment environment;
   private final EventLoop loop;
   private final Messenger messenger;
@@ -62,7 +76,7 @@ public final class ShardServer {
   private final ShardRetention retention;
   private final MemoryBudget restoreBudget;
   private final List<Journal> journals = new ArrayList<>();
-  private final Map<Peer, List<AppendResult>> unsentResults = new LinkedHashMap<>();
+  private final Map<ReplyPath, List<AppendResult>> unsentResults = new LinkedHashMap<>();
   private Optional<DiskMonitor> monitor = Optional.empty();
   private @Nullable Member identity;
   private boolean isCollectionScheduled;
@@ -197,13 +211,14 @@ public final class ShardServer {
   }
 
   private void handleAppend(Peer owner, AppendShard append) {
+    ReplyPath path = new ReplyPath(owner, messenger.getInboundRoute());
     Journal journal = getJournal(append.segment());
     Optional<AppendStatus> refusal =
         findRefusal(append.segment(), append.incarnation(), append.marks());
     if (refusal
         .filter(status -> status != AppendStatus.DISK_FULL || !append.isRecovered())
         .isPresent()) {
-      sendResult(owner, append, refusal.orElseThrow());
+      sendResult(path, append, refusal.orElseThrow());
     } else if (!journal.isOverloaded() && !journal.isIndexFull()) {
       journal.writeShard(
           append.segment(),
@@ -211,9 +226,9 @@ public final class ShardServer {
           append.shard(),
           append.marks(),
           isDurable ->
-              sendResult(owner, append, isDurable ? AppendStatus.DURABLE : AppendStatus.DISK_FULL));
+              sendResult(path, append, isDurable ? AppendStatus.DURABLE : AppendStatus.DISK_FULL));
     } else {
-      sendResult(owner, append, AppendStatus.OVERLOADED);
+      sendResult(path, append, AppendStatus.OVERLOADED);
     }
   }
 
@@ -295,19 +310,20 @@ public final class ShardServer {
         view.findAssignment(segment.log().task()).map(TaskAssignment::epoch).orElse(0L));
   }
 
-  private void sendResult(Peer owner, AppendShard append, AppendStatus status) {
+  private void sendResult(ReplyPath path, AppendShard append, AppendStatus status) {
     if (unsentResults.isEmpty()) {
       loop.execute(this::flushResults);
     }
     unsentResults
-        .computeIfAbsent(owner, peer -> new ArrayList<>())
+        .computeIfAbsent(path, unused -> new ArrayList<>())
         .add(new AppendResult(append.segment(), append.index(), status));
   }
 
   private void flushResults() {
     ServerPosition position = publishPosition();
     unsentResults.forEach(
-        (owner, results) -> messenger.sendReply(owner, new AppendResults(position, results)));
+        (path, results) ->
+            messenger.send(path.owner(), new AppendResults(position, results), path.route()));
     unsentResults.clear();
   }
 

@@ -1,0 +1,252 @@
+package dev.gtflow.protocol.overlay;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.Network;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.WireWriter;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The exchange of bundles with one neighbor. Receipts tell the health of this hop apart from that
+ * of the frames' targets, and a bundle is retained until its receipt, so that it can take another
+ * route. A lost bundle on a working link is left to the frames' origins.
+ */
+final class Link {
+  private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final int MAX_BUNDLE_BYTES = 256 << 10;
+
+  /** Beyond this, frames are dropped, and their origins retransmit them. */
+  private static final long MAX_QUEUED_BYTES = 16 << 20;
+
+  /** What the neighbor's receipts show. */
+  enum Health {
+    /** They arrive in time, or none is due. */
+    PROMPT,
+    /** They arrive, but the last was late. The neighbor gets its own frames, and relays none. */
+    LATE,
+    /** None has arrived since a timeout or a disconnection. */
+    SILENT
+  }
+
+  private record SentBundle(long sequence, long dueNanos, boolean isUrgent, Bytes frames) {}
+
+  private final LinkTable table;
+  private final NodeInfo neighbor;
+  private final Deque<SentBundle> sentBundles = new ArrayDeque<>();
+  private Health health = Health.PROMPT;
+  private @Nullable WireWriter unsentFrames;
+  private int lastBundleBytes = 128;
+  private boolean isReceiptUrgent;
+  private boolean isQueuedForFlush;
+  private long nextProbeNanos;
+
+  /** When the receipt was due whose timeout made the link silent, or {@link Network#NEVER}. */
+  private long missedDueNanos = Network.NEVER;
+
+  private long lastReceipt;
+  private long receivedSequence;
+  private long replyDueNanos = Long.MAX_VALUE;
+  private Cancellable replyTimer = Cancellable.NONE;
+  private long timeoutDueNanos = Long.MAX_VALUE;
+  private Cancellable timeoutTimer = Cancellable.NONE;
+
+  Link(LinkTable table, NodeInfo neighbor) {
+    this.table = table;
+    this.neighbor = neighbor;
+  }
+
+  NodeInfo getNeighbor() {
+    return neighbor;
+  }
+
+  /** Returns the health, and probes a neighbor that is not prompt, since the caller needs it. */
+  Health checkHealth() {
+    if (health != Health.PROMPT && table.nowNanos() >= nextProbeNanos) {
+      sendProbe();
+    }
+    return health;
+  }
+
+  /** Sends a bundle that needs a receipt, even if it is empty. This opens the connection. */
+  void sendProbe() {
+    nextProbeNanos = table.nowNanos() + PROBE_INTERVAL_NANOS;
+    isReceiptUrgent = true;
+    queueForFlush(/* isTransit= */ false);
+  }
+
+  long getQueuedBytes() {
+    return table.getSocketQueueBytes(neighbor);
+  }
+
+  /** {@code isTransit} says that the frame has come from another node. */
+  void addFrame(RoutedFrame frame, int stage, boolean isTransit) {
+    if (unsentFrames == null) {
+      unsentFrames = new WireWriter(lastBundleBytes);
+    }
+    frame.writeTo(unsentFrames, stage);
+    isReceiptUrgent |= frame.targetStartId() != neighbor.startId();
+    if (unsentFrames.getSize() >= MAX_BUNDLE_BYTES) {
+      sendBundle();
+    } else {
+      queueForFlush(isTransit);
+    }
+  }
+
+  /** Takes the receipt of {@code bundle}, and schedules this side's. */
+  void handleBundle(Bundle bundle) {
+    if (bundle.receipt() > lastReceipt) {
+      handleReceipt(bundle.receipt());
+    }
+    if (bundle.sequence() == Bundle.NO_SEQUENCE) {
+      return;
+    }
+    receivedSequence = Math.max(receivedSequence, bundle.sequence());
+    long delayNanos = ReceiptTimeouts.getDelayNanos(bundle.isReceiptUrgent());
+    if (table.nowNanos() + delayNanos < replyDueNanos) {
+      replyDueNanos = table.nowNanos() + delayNanos;
+      replyTimer.cancel();
+      replyTimer = table.schedule(delayNanos, () -> queueForFlush(/* isTransit= */ false));
+    }
+  }
+
+  /** Writes what is queued, and returns whether there was anything. */
+  boolean flush() {
+    isQueuedForFlush = false;
+    boolean hasOutput = unsentFrames != null || isReceiptUrgent || replyDueNanos != Long.MAX_VALUE;
+    if (hasOutput) {
+      sendBundle();
+    }
+    return hasOutput;
+  }
+
+  /** Marks the link as silent, and returns the frames for which it has no receipt. */
+  List<Bytes> takeUnconfirmedFrames() {
+    health = Health.SILENT;
+    if (unsentFrames != null) {
+      Bytes frames = unsentFrames.toBytes();
+      table.addRetainedBytes(frames.length());
+      sentBundles.add(new SentBundle(Bundle.NO_SEQUENCE, 0, false, frames));
+      unsentFrames = null;
+    }
+    List<Bytes> frames = sentBundles.stream().map(SentBundle::frames).toList();
+    table.addRetainedBytes(-Bytes.sumLengths(frames));
+    sentBundles.clear();
+    // A write now would only dial a process that has probably ended.
+    isReceiptUrgent = false;
+    cancelReply();
+    updateTimeout();
+    return frames;
+  }
+
+  private void queueForFlush(boolean isTransit) {
+    if (!isQueuedForFlush) {
+      isQueuedForFlush = true;
+      table.scheduleFlush(this, isTransit);
+    }
+  }
+
+  private void sendBundle() {
+    Bytes frames = unsentFrames == null ? Bytes.EMPTY : unsentFrames.toBytes();
+    if (getQueuedBytes() >= MAX_QUEUED_BYTES) {
+      frames = Bytes.EMPTY;
+    }
+    long sequence = Bundle.NO_SEQUENCE;
+    if (unsentFrames != null || isReceiptUrgent) {
+      sequence = table.takeSequence();
+      lastBundleBytes = Math.max(frames.length(), lastBundleBytes / 2 + 64);
+      retainBundle(sequence, frames);
+    }
+    table.sendBundle(neighbor, sequence, receivedSequence, isReceiptUrgent, frames);
+    unsentFrames = null;
+    isReceiptUrgent = false;
+    cancelReply();
+  }
+
+  private void retainBundle(long sequence, Bytes frames) {
+    long dueNanos =
+        table.nowNanos()
+            + ReceiptTimeouts.getDelayNanos(isReceiptUrgent)
+            + (table.isConnected(neighbor) ? 0 : ReceiptTimeouts.CONNECT_NANOS);
+    // Frames for a silent neighbor have no other route left.
+    Bytes retained = health != Health.SILENT && table.canRetain() ? frames : Bytes.EMPTY;
+    table.addRetainedBytes(retained.length());
+    sentBundles.add(new SentBundle(sequence, dueNanos, isReceiptUrgent, retained));
+    if (dueNanos < timeoutDueNanos) {
+      startTimeout(dueNanos);
+    }
+  }
+
+  private void handleReceipt(long receipt) {
+    lastReceipt = receipt;
+    boolean isInTime = false;
+    long urgentDueNanos = Long.MAX_VALUE;
+    while (!sentBundles.isEmpty() && sentBundles.getFirst().sequence() <= receipt) {
+      SentBundle confirmed = sentBundles.removeFirst();
+      table.addRetainedBytes(-confirmed.frames().length());
+      isInTime = true;
+      if (confirmed.isUrgent()) {
+        urgentDueNanos = Math.min(urgentDueNanos, confirmed.dueNanos());
+      }
+    }
+    // Other receipts are early by design, and would hide a common delay.
+    if (urgentDueNanos != Long.MAX_VALUE) {
+      table.getTimeouts().recordReceipt(table.nowNanos() - urgentDueNanos);
+    }
+    if (isInTime) {
+      health = Health.PROMPT;
+    } else if (health == Health.SILENT) {
+      // The bundle had timed out.
+      health = Health.LATE;
+      if (missedDueNanos != Network.NEVER) {
+        table.getTimeouts().recordReceipt(table.nowNanos() - missedDueNanos);
+      }
+    }
+    missedDueNanos = Network.NEVER;
+    updateTimeout();
+  }
+
+  private void cancelReply() {
+    replyDueNanos = Long.MAX_VALUE;
+    replyTimer.cancel();
+    replyTimer = Cancellable.NONE;
+  }
+
+  private void updateTimeout() {
+    long dueNanos = Long.MAX_VALUE;
+    for (SentBundle sent : sentBundles) {
+      dueNanos = Math.min(dueNanos, sent.dueNanos());
+    }
+    if (dueNanos != timeoutDueNanos) {
+      startTimeout(dueNanos);
+    }
+  }
+
+  private void startTimeout(long dueNanos) {
+    timeoutDueNanos = dueNanos;
+    timeoutTimer.cancel();
+    timeoutTimer =
+        dueNanos == Long.MAX_VALUE
+            ? Cancellable.NONE
+            : table.schedule(
+                Math.max(0, dueNanos + table.getTimeouts().getMarginNanos() - table.nowNanos()),
+                () ->
+                    timeoutTimer =
+                        table.schedule(ReceiptTimeouts.RECHECK_DELAY_NANOS, this::handleTimeout));
+  }
+
+  private void handleTimeout() {
+    if (table.nowNanos() < timeoutDueNanos + table.getTimeouts().getMarginNanos()) {
+      // Other links' receipts have raised the margin.
+      startTimeout(timeoutDueNanos);
+      return;
+    }
+    missedDueNanos = timeoutDueNanos;
+    table.handleTimeout(this);
+  }
+}
