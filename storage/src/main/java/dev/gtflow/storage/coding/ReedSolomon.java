@@ -6,6 +6,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A systematic erasure code: any {@code dataShardCount} of the {@code shardCount} shards rebuild an
@@ -17,12 +19,25 @@ import java.util.TreeMap;
  * <p>GF(256) has 256 rows, so wider stripes repeat them. With up to r shards for each row, any k
  * shards cover at least k / r rows, rounded up, and the entry is split into that many parts.
  */
-public record ReedSolomon(int dataShardCount, int shardCount) {
+public final class ReedSolomon {
   public static final int MAX_SHARD_COUNT = 768;
 
   private static final int MAX_ROW_COUNT = 256;
 
-  public ReedSolomon {
+  /** The inverse of the matrix of {@code rowIndexes}. */
+  private record Inverse(List<Integer> rowIndexes, int[][] matrix) {}
+
+  private final int dataShardCount;
+  private final int shardCount;
+
+  // For a wide stripe, computing either matrix takes longer than multiplying a small entry by it.
+  private int @Nullable [][] parityMatrix;
+  private Inverse lastInverse = new Inverse(List.of(), new int[0][]);
+
+  /** Creates a code for one thread. Reuse it for consecutive entries, since it caches matrices. */
+  public ReedSolomon(int dataShardCount, int shardCount) {
+    this.dataShardCount = dataShardCount;
+    this.shardCount = shardCount;
     if (dataShardCount < 1 || dataShardCount > shardCount || shardCount > MAX_SHARD_COUNT) {
       throw new IllegalArgumentException(
           "expected 1 <= dataShardCount (%d) <= shardCount (%d) <= %d"
@@ -42,9 +57,8 @@ public record ReedSolomon(int dataShardCount, int shardCount) {
       int start = Math.min(entry.length(), index * shardLength);
       shards.add(entry.slice(start, Math.min(shardLength, entry.length() - start)));
     }
-    int[][] matrix = new int[Math.min(shardCount, MAX_ROW_COUNT) - partCount][];
+    int[][] matrix = getParityMatrix();
     for (int row = 0; row < matrix.length; row++) {
-      matrix[row] = computeRow(partCount + row);
       shards.add(Bytes.wrap(new byte[shardLength]));
     }
     BlockMultiplier.multiplyShards(
@@ -71,12 +85,7 @@ public record ReedSolomon(int dataShardCount, int shardCount) {
     if (partCount == 1) {
       return inputs.get(0);
     }
-    int[][] inverse =
-        GaloisField.invertMatrix(
-            shardsByRow.keySet().stream()
-                .limit(partCount)
-                .map(this::computeRow)
-                .toArray(int[][]::new));
+    List<Integer> rowIndexes = shardsByRow.keySet().stream().limit(partCount).toList();
     int shardLength = computeShardLength(entryLength);
     byte[] entry = new byte[partCount * shardLength];
     List<int[]> missingRows = new ArrayList<>();
@@ -84,7 +93,7 @@ public record ReedSolomon(int dataShardCount, int shardCount) {
     for (int index = 0; index < partCount; index++) {
       Bytes shard = shardsByRow.get(index);
       if (shard == null) {
-        missingRows.add(inverse[index]);
+        missingRows.add(getInverse(rowIndexes)[index]);
         missingShards.add(new Bytes(entry, index * shardLength, shardLength));
       } else {
         System.arraycopy(shard.array(), shard.offset(), entry, index * shardLength, shard.length());
@@ -95,6 +104,24 @@ public record ReedSolomon(int dataShardCount, int shardCount) {
           missingRows.toArray(int[][]::new), inputs, missingShards, shardLength);
     }
     return new Bytes(entry, 0, entryLength);
+  }
+
+  private int[][] getParityMatrix() {
+    if (parityMatrix == null) {
+      parityMatrix =
+          IntStream.range(computePartCount(), Math.min(shardCount, MAX_ROW_COUNT))
+              .mapToObj(this::computeRow)
+              .toArray(int[][]::new);
+    }
+    return parityMatrix;
+  }
+
+  private int[][] getInverse(List<Integer> rowIndexes) {
+    if (!lastInverse.rowIndexes().equals(rowIndexes)) {
+      int[][] matrix = rowIndexes.stream().map(this::computeRow).toArray(int[][]::new);
+      lastInverse = new Inverse(rowIndexes, GaloisField.invertMatrix(matrix));
+    }
+    return lastInverse.matrix();
   }
 
   private int computePartCount() {
