@@ -66,6 +66,19 @@ class LoadTest {
   }
 
   @Test
+  void pausesWhileANewJobStartsMoveNothing() {
+    reportLoads(cluster, owner -> createLoad(owner, 300, 100, 0));
+    TestNode slow = cluster.listFollowers().get(0);
+
+    slow.getProcess().limitCpu(Duration.ofMillis(70));
+    cluster.simulator.runFor(Duration.ofSeconds(9));
+
+    assertThat(cluster.listEpochs(job)).containsOnly(1L);
+    assertThat(cluster.waitUntilOwned(job, cluster.listNodesExcept(slow)))
+        .isLessThan(Duration.ofSeconds(3));
+  }
+
+  @Test
   void equalOverloadOfAllNodesMovesNothing() {
     for (long lagMillis : new long[] {300, 20_000, 300}) {
       reportLoads(cluster, owner -> createLoad(owner, lagMillis, 100, 0));
@@ -112,6 +125,37 @@ class LoadTest {
     }
 
     assertThat(cluster.listEpochs(job)).containsOnly(1L);
+  }
+
+  @Test
+  void silenceMustLastLongerWhileMostCommitsAreSlow() {
+    TestNode silent = cluster.listFollowers().get(0);
+    reportLoads(cluster, owner -> createCommitLoad(owner, 1500));
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+
+    silent.getProcess().pause();
+    cluster.simulator.runFor(Duration.ofSeconds(7));
+    silent.getProcess().resume();
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.listEpochs(job)).containsOnly(1L);
+
+    silent.getProcess().pause();
+    assertThat(cluster.waitUntilOwned(job, cluster.listActiveNodes()))
+        .isLessThan(Duration.ofSeconds(9));
+  }
+
+  @Test
+  void failureThatStallsAllCommitsIsDetectedInTheConfiguredTime() {
+    reportLoads(cluster, owner -> createCommitLoad(owner, 1500));
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    reportLoads(cluster, owner -> createCommitLoad(owner, 10));
+    cluster.simulator.runFor(Duration.ofSeconds(25));
+
+    cluster.listFollowers().subList(0, 2).forEach(node -> node.getProcess().pause());
+    reportLoads(cluster, owner -> createCommitLoad(owner, 1500));
+
+    assertThat(cluster.waitUntilOwned(job, cluster.listActiveNodes()))
+        .isLessThan(Duration.ofMillis(2200));
   }
 
   @Test

@@ -96,7 +96,9 @@ final class FailureDetector {
             && 3 * otherWorkers.stream().filter(other -> loads.isStarved(other.id())).count()
                 > otherWorkers.size();
     long timeoutNanos =
-        health.getFailureNanos(node.id()) * (isStarved ? Tuning.STARVED_TIMEOUT_FACTOR : 1);
+        isStarved
+            ? Tuning.STARVED_TIMEOUT_FACTOR * context.timeouts().getFailureNanos()
+            : health.getFailureNanos(node.id());
     startProbes(
         suspicion, Math.max(context.timeouts().getMinProbeNanos(), timeoutNanos - silenceNanos));
     if (node.role() == NodeRole.SERVER) {

@@ -2,6 +2,7 @@ package dev.gtflow.control.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gtflow.control.failure.LoadReporter;
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Metadata;
 import dev.gtflow.control.metadata.Replica;
@@ -50,6 +51,7 @@ final class HealthModel {
 
     long settledNanos;
     long takeoverEndNanos = Network.NEVER;
+    long warmUpEndNanos = Network.NEVER;
     long penaltyEndNanos = Network.NEVER;
     boolean wasFalselyDeclaredDown;
   }
@@ -58,6 +60,7 @@ final class HealthModel {
   private final Replica replica;
   private final Timeouts timeouts;
   private final LoadTable loads;
+  private final OverloadTracker overload;
   private final Predicate<NodeInfo> isSilent;
   private final Map<String, NodeHealth> nodes = new HashMap<>();
 
@@ -69,7 +72,12 @@ final class HealthModel {
   private boolean isQuarantineCommon;
   private boolean isFalseFailoverCommon;
 
-  HealthModel(ControlContext context, LoadTable loads, Predicate<NodeInfo> isSilent) {
+  HealthModel(
+      ControlContext context,
+      LoadTable loads,
+      OverloadTracker overload,
+      Predicate<NodeInfo> isSilent) {
+    this.overload = overload;
     this.isSilent = isSilent;
     this.loads = loads;
     loop = context.getLoop();
@@ -93,10 +101,11 @@ final class HealthModel {
   /** Confirms a recorded symptom that has lasted {@code extraDelayNanos} longer than it must. */
   boolean tryConfirm(String nodeId, Symptom symptom, long extraDelayNanos) {
     Observation observation = requireNonNull(getHealth(nodeId).symptoms.get(symptom));
-    long delayNanos = getConfirmationNanos(symptom) + extraDelayNanos;
+    long delayNanos =
+        getConfirmationNanos(symptom) + extraDelayNanos + overload.getExtensionNanos();
     if (observation.isConfirmed
         || observation.lastNanos - observation.firstNanos < delayNanos
-        || (symptom.isCausedByTakeover() && loop.nowNanos() < getHealth(nodeId).takeoverEndNanos)
+        || isCausedByTaskStart(getHealth(nodeId), symptom)
         || isCommon(
             symptom,
             replica.getMetadata(),
@@ -225,11 +234,13 @@ final class HealthModel {
         : Condition.SETTLING;
   }
 
-  /** Returns the node's failure timeout, which a false failover doubles while the penalty lasts. */
+  /** Returns the node's failure timeout, which a false failover and an overload prolong. */
   long getFailureNanos(String nodeId) {
     NodeHealth health = getHealth(nodeId);
 
-    return toNanos(isFalseFailoverCommon || health.wasFalselyDeclaredDown ? 2 : 1);
+    return Math.max(
+        toNanos(isFalseFailoverCommon || health.wasFalselyDeclaredDown ? 2 : 1),
+        toNanos(1) + overload.getExtensionNanos());
   }
 
   private void updateRun(NodeInfo node, NodeHealth health) {
@@ -270,11 +281,21 @@ final class HealthModel {
             Tuning.RECOVERY_NANOS
                 * Math.min(attemptCount, Tuning.BASE_PENALTY_NANOS / Tuning.RECOVERY_NANOS);
         NodeHealth health = getHealth(owner.nodeId());
+        health.warmUpEndNanos = loop.nowNanos() + Tuning.RECOVERY_NANOS;
         health.takeoverEndNanos =
             Math.max(health.takeoverEndNanos, loop.nowNanos() + durationNanos);
       }
     }
     knownAssignments = assignments;
+  }
+
+  /** Any new task loads and compiles code. One that has moved also restores and replays. */
+  private boolean isCausedByTaskStart(NodeHealth health, Symptom symptom) {
+    return switch (symptom) {
+      case SLOW -> loop.nowNanos() < Math.max(health.warmUpEndNanos, health.takeoverEndNanos);
+      case COMMIT_STALL -> loop.nowNanos() < health.takeoverEndNanos;
+      default -> false;
+    };
   }
 
   private void expireSymptoms(NodeHealth health) {
@@ -333,8 +354,7 @@ final class HealthModel {
 
   /** Starved nodes show every symptom in turn, and a move would only add to their work. */
   private boolean areMostNodesStarved() {
-    return 2 * loads.countStarvedNodes()
-        > replica.getNodes().stream().filter(NodeInfo::isRunning).count();
+    return loads.getMedianPauseMillis() > LoadReporter.NOTICEABLE_DELAY_MILLIS;
   }
 
   private static long countMachines(List<NodeInfo> nodes) {

@@ -30,6 +30,7 @@ final class HealthMonitor {
   private final FailureReporter reachability;
   private final Consumer<Command> proposer;
   private final Function<JobInfo, List<TaskGroup>> retiredGroupFinder;
+  private final OverloadTracker overload;
   private final HealthModel model;
   private final LoadTable loads = new LoadTable();
   private final BrokenLinkTable brokenLinks = new BrokenLinkTable();
@@ -51,10 +52,11 @@ final class HealthMonitor {
     this.proposer = proposer;
     this.retiredGroupFinder = retiredGroupFinder;
     replica = context.replica();
-    model = new HealthModel(context, loads, this::isSilent);
+    overload = new OverloadTracker(context);
+    model = new HealthModel(context, loads, overload, this::isSilent);
     clientLinks = new ClientLinkTable(context.getLoop(), model.getExpiryNanos());
     commitStalls = new CommitStallTable(context.timeouts().getFailureNanos());
-    slowNodes = new SlowNodeTracker(context, model, loads);
+    slowNodes = new SlowNodeTracker(context, model, loads, overload);
     detector = new FailureDetector(context, raft, prober, model, loads, proposer);
   }
 
@@ -118,9 +120,7 @@ final class HealthMonitor {
     long stallNanos = now - commitStalls.addReport(owner, now);
     checkQuorum();
     // While all disks or links are overloaded, many tasks stall in turn and recover by themselves.
-    boolean isOverloaded =
-        slowNodes.hasRecentCommonDelay() || loads.areMostCommitsSlowExcept(owner.nodeId());
-    return (!isOverloaded
+    return (!overload.hasRecentCommonDelay()
             || stallNanos
                 >= model.getConfirmationNanos(Symptom.COMMIT_STALL) + Tuning.RECOVERY_NANOS)
         && model.tryConfirm(owner.nodeId(), Symptom.COMMIT_STALL, 0);
@@ -143,9 +143,7 @@ final class HealthMonitor {
     List<TaskId> retiredTasks = listRetiredTasks(draft);
     loads.removeTasks(retiredTasks);
     loads.updateMedians(draft);
-    if (loads.areMostCommitsStalled()) {
-      slowNodes.recordCommonDelay();
-    }
+    overload.updateDelays(loads.getMedianPauseMillis(), loads.computeMedianCommitMillis());
     clientLinks.removeExpiredReports();
     slowNodes.publishChanges(draft, batch);
     Map<TaskId, Long> stateBytes = loads.listChangedStateBytes(draft.getHealthTable());
@@ -237,7 +235,7 @@ final class HealthMonitor {
   private void checkQuorum() {
     if (context.getLoop().nowNanos() - raft.getQuorumResponseNanos()
         >= context.timeouts().getSuspicionNanos()) {
-      slowNodes.recordCommonDelay();
+      overload.recordCommonDelay();
     }
   }
 

@@ -8,6 +8,7 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.cluster.TaskLoad;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /**
  * The latest load reports. Every measure is compared with the median of its peers, so an overload
@@ -25,8 +27,6 @@ import java.util.stream.Collectors;
 final class LoadTable {
   /** A smaller change of a state's size, or one under 5%, is not worth a metadata write. */
   private static final long MIN_STATE_CHANGE_BYTES = 1 << 20;
-
-  private static final long STALL_MILLIS = 1000;
 
   /** The medians over the active tasks of one group. */
   private record GroupLoad(long inputLagMillis, long inputBytesPerSecond, long commitMillis) {
@@ -92,7 +92,11 @@ final class LoadTable {
                 metadata.getNodeTable().findNode(nodeId).filter(NodeInfo::isRunning).isEmpty());
     tasks.keySet().removeIf(metadata.getJobTable()::isDeleted);
     tasks.keySet().removeIf(metadata::isStopped);
-    medianPauseMillis = computeMedian(nodeLoads.values(), LeaderInput.Load::pauseMillis);
+    // A node that has never reported has had no pause.
+    medianPauseMillis =
+        computeMedian(
+            nodeLoads.values().stream().mapToLong(LeaderInput.Load::pauseMillis),
+            metadata.getNodeTable().getNodes().stream().filter(NodeInfo::isRunning).count());
     medianCpuPercent = computeMedian(nodeLoads.values(), LeaderInput.Load::cpuPercent);
     groupLoadsByFirstTask =
         tasks.values().stream()
@@ -117,27 +121,17 @@ final class LoadTable {
         / (double) (medianTaskCount * report.cpuPercent());
   }
 
-  long countStarvedNodes() {
-    return nodeLoads.keySet().stream().filter(this::isStarved).count();
+  long getMedianPauseMillis() {
+    return medianPauseMillis;
   }
 
-  boolean areMostCommitsSlowExcept(String nodeId) {
+  /** Returns the longest commit that most nodes with tasks, and at least two, have had. */
+  long computeMedianCommitMillis() {
     return computeMedian(
-            tasks.values().stream().filter(task -> !task.nodeId().equals(nodeId)).toList(),
-            task -> task.load().commitMillis())
-        > LoadReporter.NOTICEABLE_DELAY_MILLIS;
-  }
-
-  /** Returns whether most nodes with tasks, and at least two, report a commit of over a second. */
-  boolean areMostCommitsStalled() {
-    List<LeaderInput.Load> reports =
-        nodeLoads.values().stream().filter(report -> !report.tasks().isEmpty()).toList();
-    return reports.stream()
-            .filter(
-                report ->
-                    report.tasks().stream().anyMatch(load -> load.commitMillis() > STALL_MILLIS))
-            .count()
-        > Math.max(1, reports.size() / 2);
+        nodeLoads.values().stream()
+            .flatMapToLong(
+                node -> node.tasks().stream().mapToLong(TaskLoad::commitMillis).max().stream()),
+        2);
   }
 
   boolean isLongPause(long pauseMillis) {
@@ -241,7 +235,14 @@ final class LoadTable {
   }
 
   private static <T> long computeMedian(Collection<T> samples, ToLongFunction<T> measure) {
-    long[] values = samples.stream().mapToLong(measure).sorted().toArray();
-    return values.length == 0 ? 0 : values[(values.length - 1) / 2];
+    return computeMedian(samples.stream().mapToLong(measure), 1);
+  }
+
+  /** Returns the lower median, after adding zeros up to {@code minCount} samples. */
+  private static long computeMedian(LongStream samples, long minCount) {
+    long[] values = samples.toArray();
+    values = Arrays.copyOf(values, (int) Math.max(values.length, Math.max(1, minCount)));
+    Arrays.sort(values);
+    return values[(values.length - 1) / 2];
   }
 }

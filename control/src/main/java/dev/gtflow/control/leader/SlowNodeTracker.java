@@ -40,14 +40,15 @@ final class SlowNodeTracker {
   private final Replica replica;
   private final HealthModel health;
   private final LoadTable loads;
+  private final OverloadTracker overload;
   private final RandomGenerator random;
   private final Map<String, Double> capacities = new HashMap<>();
   private final Set<String> testedNodeIds = new HashSet<>();
   private final Map<String, String> pendingCauses = new TreeMap<>();
-  private long commonDelayStartNanos;
-  private long commonDelayEndNanos = Long.MIN_VALUE;
 
-  SlowNodeTracker(ControlContext context, HealthModel health, LoadTable loads) {
+  SlowNodeTracker(
+      ControlContext context, HealthModel health, LoadTable loads, OverloadTracker overload) {
+    this.overload = overload;
     this.context = context;
     this.health = health;
     this.loads = loads;
@@ -61,31 +62,14 @@ final class SlowNodeTracker {
     return capacities.getOrDefault(nodeId, 1.0);
   }
 
-  /**
-   * Commits and input that have waited for a quorum, or in an overload of most nodes, are no
-   * evidence against their owner.
-   */
-  void recordCommonDelay() {
-    long now = loop.nowNanos();
-    if (!hasRecentCommonDelay()) {
-      commonDelayStartNanos = now;
-    }
-    // The longer a backlog has lasted, the further apart the nodes finish it.
-    long delayNanos = Math.min(now - commonDelayStartNanos, Tuning.MAX_BACKLOG_SPREAD_NANOS);
-    commonDelayEndNanos = now + Math.max(Tuning.RECOVERY_NANOS, delayNanos);
-  }
-
-  boolean hasRecentCommonDelay() {
-    return loop.nowNanos() < commonDelayEndNanos;
-  }
-
   /** Returns whether {@code report} confirms that its node is slow. */
   boolean addReport(LeaderInput.Load report) {
     String nodeId = report.nodeId();
     long now = loop.nowNanos();
     List<TaskLoad> lateTasks =
         report.tasks().stream()
-            .filter(load -> !hasRecentCommonDelay() && loads.isLateAfterRecovery(load, now))
+            .filter(
+                load -> !overload.hasRecentCommonDelay() && loads.isLateAfterRecovery(load, now))
             .toList();
     updateCapacity(report, !lateTasks.isEmpty());
     Optional<String> cause = findCause(report, lateTasks);

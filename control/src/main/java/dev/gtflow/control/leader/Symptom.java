@@ -33,11 +33,6 @@ enum Symptom {
         || this == UNREACHABLE_FROM_JOB_CLIENT;
   }
 
-  /** Returns whether restoring a task and replaying its input on uncompiled code also cause it. */
-  boolean isCausedByTakeover() {
-    return this == SLOW || this == COMMIT_STALL;
-  }
-
   boolean affectsAllJobs() {
     return this != UNREACHABLE_FROM_JOB_CLIENT;
   }

@@ -52,7 +52,7 @@ final class Tuning {
   /** The least number of peers that probe a silent node, or test a slow one. */
   static final int OBSERVER_COUNT = 3;
 
-  /** A silent worker on a machine without free cores is probably waiting for one. */
+  /** The longest failure timeout among starved nodes, as a multiple of the configured one. */
   static final int STARVED_TIMEOUT_FACTOR = 4;
 
   /** The confirmations in {@link #RECOVERY_NANOS}, in the smallest cluster. */
