@@ -11,6 +11,7 @@ import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.SimulatedDisk;
+import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.storage.node.Storage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +29,28 @@ class LogTest {
   private final List<Bytes> appendedEntries = new ArrayList<>();
   private final List<Long> fencedEpochs = new ArrayList<>();
   private TestCluster cluster = TestCluster.startCluster(1, 3, TestCluster.SMALL_FILES);
+
+  @Test
+  void takeoverAfterAMassFailureSealsAndRewritesInOneRoundEachAndAuditsLater() {
+    cluster = TestCluster.startCluster(1, 90, TestCluster.SMALL_FILES);
+    appendEntries(openLog(0), 10);
+    for (TestServer server : cluster.servers.subList(0, 20)) {
+      server.powerOff();
+      cluster.controller.setState(server.getId(), NodeState.DOWN);
+    }
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    SimulatedProcess owner = getServer(20).getProcess();
+    long initialFrameCount = owner.getFrameCount();
+
+    Log log = openLog(20);
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+
+    // A request and a reply for each other member: 43 of the old segment, and 63 of the new one.
+    assertThat(owner.getFrameCount() - initialFrameCount).isEqualTo(2 * (43 + 63));
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+    assertThat(owner.getFrameCount() - initialFrameCount).isGreaterThanOrEqualTo(4 * (43 + 63));
+    assertThat(readEntries(log)).isEqualTo(appendedEntries);
+  }
 
   @ParameterizedTest
   @CsvSource({"1,0", "3,1", "5,2", "9,4", "25,12", "130,44"})

@@ -11,10 +11,12 @@ import dev.gtflow.storage.StorageSettings;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -363,6 +365,32 @@ public final class Journal {
    */
   public long[] listTailIndexes(SegmentId segment) {
     return index.streamStoredIndexes(segment, getMarks(segment.log()).durableIndex()).toArray();
+  }
+
+  /** Passes on the readable shards of {@link #listTailIndexes} up to about {@code maxBytes}. */
+  public void readTail(SegmentId segment, int maxBytes, Consumer<Map<Long, Shard>> callback) {
+    IndexRange tail = new IndexRange(getMarks(segment.log()).durableIndex(), Long.MAX_VALUE);
+    List<StoredShard> stored =
+        ShardIndex.takeShards(
+            index
+                .streamShards(segment, tail)
+                .takeWhile(shard -> shard.header().length() <= maxBytes)
+                .iterator(),
+            maxBytes);
+    if (stored.isEmpty()) {
+      callback.accept(Map.of());
+      return;
+    }
+    batchReader.readShards(
+        stored,
+        shards -> {
+          Map<Long, Shard> readable = new TreeMap<>();
+          for (int position = 0; position < stored.size(); position++) {
+            long entryIndex = stored.get(position).header().index();
+            shards.get(position).ifPresent(shard -> readable.put(entryIndex, shard));
+          }
+          callback.accept(readable);
+        });
   }
 
   /**

@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogMaintenance {
   private static final long REVIEW_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A review looks at each member several times, and repeats for as long as one is down. */
+  private static final long REVIEW_DELAY_NANOS_PER_MEMBER = TimeUnit.MILLISECONDS.toNanos(8);
+
   private static final long AUDIT_INTERVAL_NANOS = TimeUnit.DAYS.toNanos(1);
   private static final int MAX_SEGMENT_COUNT = 32;
   private static final int MERGED_SEGMENT_COUNT = 8;
@@ -60,7 +64,10 @@ final class LogMaintenance {
       context
           .loop()
           .schedule(
-              REVIEW_DELAY_NANOS,
+              Math.max(
+                  REVIEW_DELAY_NANOS,
+                  log.findPublishedSegment().map(open -> open.members().size()).orElse(0)
+                      * REVIEW_DELAY_NANOS_PER_MEMBER),
               () -> {
                 isReviewScheduled = false;
                 reviewSegments();

@@ -3,12 +3,18 @@ package dev.gtflow.storage.log;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.storage.coding.ReedSolomon;
 import dev.gtflow.storage.journal.LogMarks;
+import dev.gtflow.storage.journal.Shard;
 import dev.gtflow.storage.shard.ShardMessages.MarksReply;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -24,11 +30,19 @@ final class LogRecovery {
   private static final long REPLY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int READ_BYTES = 4 << 20;
 
+  /** Every member sends this much of the tail, of which only k are needed, to save a round trip. */
+  private static final int MAX_TAIL_BYTES_PER_MEMBER = 4 << 10;
+
   /** The entries of {@code tail} start at {@code durableIndex}, and must be rewritten. */
-  record Result(long trimIndex, long durableIndex, List<Bytes> tail) {}
+  record Result(long trimIndex, long durableIndex, List<Bytes> tail) {
+    long getEndIndex() {
+      return durableIndex + tail.size();
+    }
+  }
 
   private final LogContext context;
   private final Segment segment;
+  private final Set<Member> members;
   private final LogMarks publishedMarks;
   private final Consumer<Result> onRecovered;
   private final MarksPoll poll;
@@ -47,8 +61,20 @@ final class LogRecovery {
     this.timer = timer;
     this.onRecovered = onRecovered;
     segment = segmentList.get(segmentList.size() - 1);
+    members = new HashSet<>(segment.members());
     publishedMarks = new LogMarks(epoch, segment.firstIndex(), segmentList.get(0).firstIndex(), 0);
-    poll = new MarksPoll(context, segment, publishedMarks, this::findTail, onFenced);
+    // Otherwise the replies will show that the tail has a write quorum, and needs no rewrite.
+    boolean needsTail =
+        segment.members().stream().filter(context.selector()::isAvailable).count()
+            < segment.writeQuorum();
+    poll =
+        new MarksPoll(
+            context,
+            segment,
+            publishedMarks,
+            needsTail ? MAX_TAIL_BYTES_PER_MEMBER : 0,
+            this::findTail,
+            onFenced);
   }
 
   Optional<String> findStallCause() {
@@ -111,11 +137,12 @@ final class LogRecovery {
   }
 
   private void readTail(Result result) {
-    long fromIndex = result.durableIndex() + result.tail().size();
-    long endIndex = fromIndex;
+    long endIndex = result.getEndIndex();
     while (countHolders(endIndex) >= segment.dataShardCount() && !isRefusedByFullDisks(endIndex)) {
       endIndex++;
     }
+    decodeSealedShards(result, endIndex);
+    long fromIndex = result.getEndIndex();
     if (endIndex == fromIndex) {
       finishIfAbsent(fromIndex, result);
       return;
@@ -138,6 +165,22 @@ final class LogRecovery {
         });
   }
 
+  /**
+   * Extends the tail towards {@code endIndex} with the entries that the replies hold k shards of.
+   */
+  private void decodeSealedShards(Result result, long endIndex) {
+    ReedSolomon code = new ReedSolomon(segment.dataShardCount(), segment.members().size());
+    while (result.getEndIndex() < endIndex) {
+      NavigableMap<Integer, Shard> shards = poll.findTailShards(result.getEndIndex());
+      if (shards.size() < segment.dataShardCount()) {
+        return;
+      }
+      NavigableMap<Integer, Bytes> stripe = new TreeMap<>();
+      shards.forEach((memberIndex, shard) -> stripe.put(memberIndex, shard.data()));
+      result.tail().add(code.decodeEntry(stripe, shards.firstEntry().getValue().entryLength()));
+    }
+  }
+
   private void finishIfAbsent(long index, Result result) {
     // A reply that arrived during the read counts toward the quorum, so its trim must count too.
     if (mergeReportedMarks().trimIndex() > result.trimIndex()) {
@@ -153,7 +196,7 @@ final class LogRecovery {
   }
 
   private boolean provesAbsence(MarksReply reply, long index) {
-    boolean hasWholeHistory = segment.members().contains(reply.sender().server());
+    boolean hasWholeHistory = members.contains(reply.sender().server());
     return hasWholeHistory && index >= reply.marks().durableIndex() && !holdsEntry(reply, index);
   }
 
@@ -170,9 +213,7 @@ final class LogRecovery {
 
   private boolean hasWriteQuorum(long index) {
     return poll.getReplies().stream()
-            .filter(
-                reply ->
-                    segment.members().contains(reply.sender().server()) && holdsEntry(reply, index))
+            .filter(reply -> members.contains(reply.sender().server()) && holdsEntry(reply, index))
             .count()
         >= segment.writeQuorum();
   }

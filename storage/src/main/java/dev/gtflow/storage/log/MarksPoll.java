@@ -1,13 +1,16 @@
 package dev.gtflow.storage.log;
 
+import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.storage.journal.LogMarks;
+import dev.gtflow.storage.journal.Shard;
 import dev.gtflow.storage.shard.ShardMessages.MarksReply;
 import dev.gtflow.storage.shard.ShardMessages.UpdateMarks;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
@@ -31,11 +34,21 @@ final class MarksPoll {
   /** Starts the poll. {@code onUpdate} runs after each new reply and each retry interval. */
   MarksPoll(
       LogContext context, Segment segment, LogMarks marks, Runnable onUpdate, Runnable onFenced) {
+    this(context, segment, marks, /* maxTailBytes= */ 0, onUpdate, onFenced);
+  }
+
+  MarksPoll(
+      LogContext context,
+      Segment segment,
+      LogMarks marks,
+      int maxTailBytes,
+      Runnable onUpdate,
+      Runnable onFenced) {
     this.context = context;
     this.segment = segment;
     this.onUpdate = onUpdate;
     this.onFenced = onFenced;
-    request = new UpdateMarks(segment.id(), marks);
+    request = new UpdateMarks(segment.id(), marks, maxTailBytes);
     startNanos = context.loop().nowNanos();
     retryNanos = MIN_RETRY_NANOS;
     sendRequests();
@@ -48,6 +61,20 @@ final class MarksPoll {
   /** Returns the replies, including those from other incarnations than the segment names. */
   Collection<MarksReply> getReplies() {
     return replies.values();
+  }
+
+  /** Returns the shards of entry {@code index} that came with the replies, by member index. */
+  NavigableMap<Integer, Shard> findTailShards(long index) {
+    NavigableMap<Integer, Shard> shards = new TreeMap<>();
+    replies.forEach(
+        (memberIndex, reply) -> {
+          Shard shard = reply.tailShards().get(index);
+          // Journal files that were copied from another server would decode to wrong entries.
+          if (shard != null && shard.shardIndex() == memberIndex) {
+            shards.put(memberIndex, shard);
+          }
+        });
+    return shards;
   }
 
   boolean hasReplied(int memberIndex) {
@@ -72,11 +99,16 @@ final class MarksPoll {
   }
 
   private void sendRequests() {
+    // After a mass failure the others suffice, and a stalled poll still reaches every member.
+    boolean skipsSuspects = context.loop().nowNanos() - startNanos < QuorumDelay.STALL_NANOS;
     for (int index = 0; index < segment.members().size(); index++) {
       int memberIndex = index;
-      if (!hasReplied(index) && context.tryContact(segment, segment.members().get(index))) {
+      Member member = segment.members().get(index);
+      if (!hasReplied(index)
+          && !(skipsSuspects && context.failures().isSuspected(member.nodeId()))
+          && context.tryContact(segment, member)) {
         context.callMember(
-            segment.members().get(index),
+            member,
             request,
             MarksReply.class,
             result -> result.ifPresent(reply -> handleReply(memberIndex, reply)));
@@ -87,7 +119,7 @@ final class MarksPoll {
 
   private void retryRequests() {
     silenceNanos += retryNanos;
-    retryNanos = Math.max(retryNanos, Math.min(silenceNanos, MAX_RETRY_NANOS));
+    retryNanos = Math.min(2 * retryNanos, Math.max(retryNanos, MAX_RETRY_NANOS));
     sendRequests();
     onUpdate.run();
   }

@@ -94,11 +94,16 @@ final class MemberSelector {
   }
 
   int computePresentTolerance(Segment segment, Predicate<String> isFailed) {
-    long unavailableCount =
-        segment.members().stream()
+    return segment.writeQuorum()
+        - segment.dataShardCount()
+        - countFailedMembers(segment.members(), isFailed);
+  }
+
+  int countFailedMembers(List<Member> members, Predicate<String> isFailed) {
+    return (int)
+        members.stream()
             .filter(member -> !isAvailable(member) || isFailed.test(member.nodeId()))
             .count();
-    return segment.writeQuorum() - segment.dataShardCount() - (int) unavailableCount;
   }
 
   /** Returns how many more machines, whichever they are, the segment may lose. */
@@ -171,7 +176,7 @@ final class MemberSelector {
   boolean isInOneGroup(Segment segment) {
     List<List<String>> groups = view.getStripeGroups().groups();
     return groups.isEmpty()
-        || groups.get(findClosestGroup(segment)).containsAll(listMemberIds(segment));
+        || Set.copyOf(groups.get(findClosestGroup(segment))).containsAll(listMemberIds(segment));
   }
 
   /** Returns the members for a new segment, or none if too few servers are available. */

@@ -3,6 +3,7 @@ package dev.gtflow.storage.log;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.Segment;
+import dev.gtflow.protocol.cluster.StripeGroups;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -19,6 +20,8 @@ final class SegmentHealth {
   /** Keeps the repeated audits of a long segment to a small share of the time. */
   private static final long RETRY_NANOS_PER_PAGE = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private static final long AUDIT_DELAY_NANOS_PER_MEMBER = TimeUnit.MILLISECONDS.toNanos(40);
+
   /** A restart may lose a member's latest writes without a witness, so each run is audited. */
   private record MemberRun(Member member, long startId) {}
 
@@ -32,14 +35,21 @@ final class SegmentHealth {
       endNanos = context.loop().nowNanos() + Math.max(delayNanos, minDelayNanos);
     }
 
+    /** Never prolongs a wait, so that members that keep returning cannot prevent the work. */
+    void restartAfter(long waitNanos) {
+      delayNanos = 0;
+      endNanos =
+          Math.min(hasElapsed() ? Long.MAX_VALUE : endNanos, context.loop().nowNanos() + waitNanos);
+    }
+
     boolean hasElapsed() {
       return context.loop().nowNanos() >= endNanos;
     }
   }
 
   private final LogContext context;
-  private Backoff auditBackoff = new Backoff();
-  private Backoff copyBackoff = new Backoff();
+  private final Backoff auditBackoff = new Backoff();
+  private final Backoff copyBackoff = new Backoff();
   private Set<MemberRun> availableRuns = Set.of();
   private Set<MemberRun> auditedRuns = new HashSet<>();
   private List<Member> auditedMembers = List.of();
@@ -63,8 +73,8 @@ final class SegmentHealth {
                         context.view().findNode(member.nodeId()).map(NodeInfo::startId).orElse(0L)))
             .collect(Collectors.toSet());
     if (!availableRuns.containsAll(runs)) {
-      auditBackoff = new Backoff();
-      copyBackoff = new Backoff();
+      auditBackoff.restartAfter(getAuditDelayNanos(segment));
+      copyBackoff.restartAfter(0);
     }
     availableRuns = runs;
     auditedRuns.retainAll(runs);
@@ -128,6 +138,17 @@ final class SegmentHealth {
 
   void recordCopyEnd(boolean isComplete) {
     copyBackoff.recordAttempt(isComplete, 0);
+  }
+
+  /**
+   * Returns how long an audit waits after its cause. It costs each member two messages, and after a
+   * failure or return the logs of all nodes need one, while their tasks recover. A wide stripe also
+   * has many spare shards. The wait differs between nodes by up to a factor of 2.
+   */
+  private long getAuditDelayNanos(Segment segment) {
+    int width = segment.members().size();
+    long minNanos = width < StripeGroups.BASE_MAX_WIDTH ? 0 : width * AUDIT_DELAY_NANOS_PER_MEMBER;
+    return minNanos + Math.floorMod(context.view().getLocalStartId(), minNanos + 1);
   }
 
   private boolean mayLackShards() {

@@ -2,6 +2,7 @@ package dev.gtflow.storage.log;
 
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.Segment;
+import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.storage.coding.ReedSolomon;
@@ -48,9 +49,11 @@ final class SegmentRead {
     this.segment = segment;
     this.request = request;
     this.callback = callback;
+    int width = segment.members().size();
+    int firstIndex = chooseFirstMember();
     unaskedMembers =
-        IntStream.range(0, segment.members().size())
-            .boxed()
+        IntStream.range(0, width)
+            .mapToObj(offset -> (firstIndex + offset) % width)
             .sorted(Comparator.comparingInt(this::rankMember))
             .collect(Collectors.toCollection(ArrayDeque::new));
   }
@@ -70,7 +73,20 @@ final class SegmentRead {
     read.scheduleHedge(FIRST_HEDGE_NANOS);
   }
 
-  // The sort is stable, so data shards, which need no decoding, come first within a rank.
+  /**
+   * Data shards need no decoding. If one of a wide stripe is missing anyway, each node starts
+   * elsewhere: all logs of a stripe group list the same members first, and restore together.
+   */
+  private int chooseFirstMember() {
+    List<Member> members = segment.members();
+    return members.size() < StripeGroups.BASE_MAX_WIDTH
+            || members.subList(0, segment.dataShardCount()).stream()
+                .allMatch(context.selector()::isPreferred)
+        ? 0
+        : Math.floorMod(context.view().getLocalStartId(), members.size());
+  }
+
+  // The sort is stable, so it keeps the order within a rank.
   private int rankMember(int memberIndex) {
     Member member = segment.members().get(memberIndex);
     if (!context.selector().isPreferred(member)) {

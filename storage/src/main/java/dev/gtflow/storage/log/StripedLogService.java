@@ -4,6 +4,7 @@ import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.LogCatalog;
 import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.cluster.SegmentList;
 import dev.gtflow.protocol.env.EventLoop;
@@ -18,6 +19,7 @@ import dev.gtflow.storage.shard.ShardMessages.AppendResult;
 import dev.gtflow.storage.shard.ShardMessages.AppendResults;
 import dev.gtflow.storage.shard.ShardMessages.ReportCorruption;
 import dev.gtflow.storage.witness.PositionWitness;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -119,9 +121,14 @@ public final class StripedLogService implements LogService {
     int configured = selector.getTolerance();
     int present = configured;
     int degradedCount = 0;
+    // The metadata stores each member list once, for up to thousands of segments.
+    IdentityHashMap<List<Member>, Integer> failedCounts = new IdentityHashMap<>();
     for (SegmentList segmentList : context.catalog().getSegmentLists().values()) {
       for (Segment segment : segmentList.segments()) {
-        int tolerance = selector.computePresentTolerance(segment, isFailed);
+        int failedCount =
+            failedCounts.computeIfAbsent(
+                segment.members(), members -> selector.countFailedMembers(members, isFailed));
+        int tolerance = segment.writeQuorum() - segment.dataShardCount() - failedCount;
         present = Math.min(present, tolerance);
         degradedCount += tolerance < configured ? 1 : 0;
       }

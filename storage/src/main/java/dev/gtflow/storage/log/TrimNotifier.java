@@ -48,7 +48,9 @@ final class TrimNotifier {
     }
     UpdateMarks request =
         new UpdateMarks(
-            firstSegment.id(), new LogMarks(epoch, deleteIndex, deleteIndex, deleteIndex));
+            firstSegment.id(),
+            new LogMarks(epoch, deleteIndex, deleteIndex, deleteIndex),
+            /* maxTailBytes= */ 0);
     for (Member member : firstSegment.members()) {
       if (!informedMembers.contains(member)
           && context.selector().isAvailable(member)

@@ -51,18 +51,28 @@ public final class ShardMessages {
   public record AppendResults(ServerPosition sender, List<AppendResult> results)
       implements Message {}
 
-  /** Raises a log's marks durably. This seals the log, confirms ownership, or trims it. */
+  /**
+   * Raises a log's marks durably. This seals the log, confirms ownership, or trims it.
+   *
+   * @param maxTailBytes the limit on {@link MarksReply#tailShards}
+   */
   @MessageType(id = 202, urgent = true)
-  public record UpdateMarks(SegmentId segment, LogMarks marks) implements Message {}
+  public record UpdateMarks(SegmentId segment, LogMarks marks, int maxTailBytes)
+      implements Message {}
 
   /**
    * A member's marks after an update.
    *
    * @param tailIndexes the segment's stored indexes from {@code marks.durableIndex()} on, ascending
+   * @param tailShards the readable shards of the first of those entries, by their entry index
    * @param isFull whether the member refuses new shards
    */
   public record MarksReply(
-      ServerPosition sender, LogMarks marks, long[] tailIndexes, boolean isFull) {}
+      ServerPosition sender,
+      LogMarks marks,
+      long[] tailIndexes,
+      Map<Long, Shard> tailShards,
+      boolean isFull) {}
 
   /** Reads a member's shards of consecutive entries. */
   @MessageType(id = 203)

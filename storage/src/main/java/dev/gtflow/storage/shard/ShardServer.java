@@ -242,12 +242,14 @@ public final class ShardServer {
               journal
                   .getMarks(segment.log())
                   .mergeWith(new LogMarks(getLatestEpoch(segment), 0, 0, 0));
-          result.complete(
-              new MarksReply(
-                  publishPosition(),
-                  marks,
-                  journal.listTailIndexes(segment),
-                  journal.findRefusalCause().isPresent()));
+          ServerPosition position = publishPosition();
+          long[] tailIndexes = journal.listTailIndexes(segment);
+          boolean isFull = journal.findRefusalCause().isPresent();
+          journal.readTail(
+              segment,
+              request.maxTailBytes(),
+              shards ->
+                  result.complete(new MarksReply(position, marks, tailIndexes, shards, isFull)));
         };
     if (rejectStaleEpoch(segment, request.marks())) {
       reply.run();
