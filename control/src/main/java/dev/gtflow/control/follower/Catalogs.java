@@ -51,7 +51,8 @@ public final class Catalogs implements LogCatalog, JobCatalog, NodeCatalog {
       LogId log, long epoch, long expectedVersion, List<Segment> segments) {
     List<Segment> published = List.copyOf(segments);
     return client
-        .submitChange(new Change.PublishSegments(log, epoch, expectedVersion, published))
+        .submitChange(
+            new Change.PublishSegments(log, epoch, expectedVersion, published).encodeSegments())
         .thenApply(outcome -> new SegmentList(expectedVersion + 1, published));
   }
 

@@ -44,9 +44,20 @@ public sealed interface Change {
       implements Change {}
 
   /** See {@code LogCatalog.publishSegments}. */
+  @Tag(42)
+  record PublishEncodedSegments(
+      LogId log, long epoch, long expectedVersion, List<EncodedSegment> segments)
+      implements Change {}
+
+  /** Only the Raft logs of earlier releases hold this form of {@link PublishEncodedSegments}. */
   @Tag(3)
   record PublishSegments(LogId log, long epoch, long expectedVersion, List<Segment> segments)
-      implements Change {}
+      implements Change {
+    public PublishEncodedSegments encodeSegments() {
+      return new PublishEncodedSegments(
+          log, epoch, expectedVersion, segments.stream().map(EncodedSegment::of).toList());
+    }
+  }
 
   /** See {@code NodeCatalog.finalizeUpgrade}. */
   @Tag(41)

@@ -212,7 +212,7 @@ public final class JobTable {
     return Outcome.SUCCESS;
   }
 
-  Outcome publishSegments(Change.PublishSegments change) {
+  Outcome publishSegments(Change.PublishEncodedSegments change) {
     TaskId task = change.log().task();
     if (!isCurrentEpoch(task, change.epoch())) {
       return Outcome.createFailure(

@@ -304,8 +304,10 @@ public final class Metadata {
   }
 
   private Outcome applyChange(Change change) {
-    if (change instanceof Change.PublishSegments publish) {
+    if (change instanceof Change.PublishEncodedSegments publish) {
       return jobs.publishSegments(publish);
+    } else if (change instanceof Change.PublishSegments publish) {
+      return jobs.publishSegments(publish.encodeSegments());
     } else if (change instanceof Change.CreateJob create) {
       return jobs.createJob(create);
     } else if (change instanceof Change.UpdateJob update) {

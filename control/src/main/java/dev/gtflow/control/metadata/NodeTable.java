@@ -11,6 +11,7 @@ import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.net.ServerAddress;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes of the cluster and the rules for their life cycle. */
 public final class NodeTable {
@@ -29,8 +31,14 @@ public final class NodeTable {
   record Snapshot(List<NodeRecord> nodes, Map<String, Long> removed) {}
 
   private final NavigableMap<String, NodeRecord> nodes = new TreeMap<>();
+
+  /** The same records. Storage looks up each member of each segment, which a tree makes slow. */
+  private final Map<String, NodeRecord> recordsById = new HashMap<>();
+
   private final Map<String, Long> removed;
   private final Function<List<NodeInfo>, MachineQuota> quotaFunction;
+  private @Nullable List<NodeInfo> cachedNodes;
+  private @Nullable List<NodeInfo> cachedServers;
 
   NodeTable(Snapshot snapshot, Function<List<NodeInfo>, MachineQuota> quotaFunction) {
     this.quotaFunction = quotaFunction;
@@ -47,9 +55,20 @@ public final class NodeTable {
     return Collections.unmodifiableCollection(nodes.values());
   }
 
-  /** Returns the servers that are not being removed, ordered by identifier. */
+  /** Returns all nodes, ordered by identifier; the same list until one changes. */
+  public List<NodeInfo> getNodes() {
+    if (cachedNodes == null) {
+      cachedNodes = nodes.values().stream().map(NodeRecord::info).toList();
+    }
+    return cachedNodes;
+  }
+
+  /** Returns the servers that are not being removed, like {@link #getNodes}. */
   public List<NodeInfo> listServers() {
-    return listServersOf(nodes.values());
+    if (cachedServers == null) {
+      cachedServers = listServersOf(nodes.values());
+    }
+    return cachedServers;
   }
 
   private static List<NodeInfo> listServersOf(Collection<NodeRecord> records) {
@@ -60,7 +79,7 @@ public final class NodeTable {
   }
 
   public Optional<NodeRecord> findRecord(String nodeId) {
-    return Optional.ofNullable(nodes.get(nodeId));
+    return Optional.ofNullable(recordsById.get(nodeId));
   }
 
   public Optional<NodeInfo> findNode(String nodeId) {
@@ -206,6 +225,8 @@ public final class NodeTable {
       return;
     }
     nodes.remove(nodeId);
+    recordsById.remove(nodeId);
+    clearCaches();
     removed.put(nodeId, getRemovalToken(node.info()));
     if (removed.size() > MAX_NODE_COUNT) {
       removed.remove(removed.keySet().iterator().next());
@@ -214,6 +235,13 @@ public final class NodeTable {
 
   private void putRecord(NodeRecord node) {
     nodes.put(node.info().id(), node);
+    recordsById.put(node.info().id(), node);
+    clearCaches();
+  }
+
+  private void clearCaches() {
+    cachedNodes = null;
+    cachedServers = null;
   }
 
   private List<NodeRecord> listOtherRecords(NodeRecord excluded) {

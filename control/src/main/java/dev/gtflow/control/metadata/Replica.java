@@ -45,8 +45,7 @@ public final class Replica implements ClusterView {
   private Metadata metadata = Metadata.createEmpty();
   private boolean isNotificationPending;
   private @Nullable Bytes cachedSnapshot;
-  private @Nullable List<NodeInfo> cachedNodes;
-  private @Nullable List<NodeInfo> cachedServers;
+
   private @Nullable NavigableMap<String, NodeInfo> cachedServersByMachine;
   private @Nullable MachineQuota cachedMachineQuota;
   private @Nullable List<TaskAssignment> cachedLocalAssignments;
@@ -146,8 +145,7 @@ public final class Replica implements ClusterView {
 
   private void publishChange() {
     cachedSnapshot = null;
-    cachedNodes = null;
-    cachedServers = null;
+
     cachedServersByMachine = null;
     cachedMachineQuota = null;
     cachedLocalAssignments = null;
@@ -220,10 +218,7 @@ public final class Replica implements ClusterView {
 
   @Override
   public List<NodeInfo> getNodes() {
-    if (cachedNodes == null) {
-      cachedNodes = metadata.getNodeTable().getRecords().stream().map(NodeRecord::info).toList();
-    }
-    return cachedNodes;
+    return metadata.getNodeTable().getNodes();
   }
 
   @Override
@@ -233,10 +228,7 @@ public final class Replica implements ClusterView {
 
   @Override
   public List<NodeInfo> getServers() {
-    if (cachedServers == null) {
-      cachedServers = metadata.getNodeTable().listServers();
-    }
-    return cachedServers;
+    return metadata.getNodeTable().listServers();
   }
 
   @Override

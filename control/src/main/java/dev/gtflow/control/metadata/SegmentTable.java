@@ -6,6 +6,7 @@ import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.cluster.SegmentId;
 import dev.gtflow.protocol.cluster.SegmentList;
+import dev.gtflow.protocol.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -19,7 +20,7 @@ import java.util.function.Predicate;
  * once, in memory and in a snapshot.
  */
 final class SegmentTable {
-  private static final int MAX_INTERNED_LIST_COUNT = 4096;
+  private static final int MAX_INTERNED_LIST_COUNT = 1024;
 
   record CompactSegment(
       long epoch,
@@ -34,10 +35,15 @@ final class SegmentTable {
   record Snapshot(List<List<Member>> memberLists, List<CompactSegmentList> segmentLists) {}
 
   private final Map<LogId, SegmentList> segmentLists = new LinkedHashMap<>();
-  private final Map<List<Member>, List<Member>> internedLists = new HashMap<>();
+
+  /** A cache, which copies of the table share. */
+  private final Map<Bytes, List<Member>> internedLists;
 
   SegmentTable(Snapshot snapshot) {
-    snapshot.memberLists().forEach(members -> internedLists.put(members, members));
+    internedLists = new HashMap<>();
+    snapshot
+        .memberLists()
+        .forEach(members -> internedLists.put(EncodedSegment.encodeMembers(members), members));
     for (CompactSegmentList segmentList : snapshot.segmentLists()) {
       List<Segment> segments = new ArrayList<>();
       for (CompactSegment segment : segmentList.segments()) {
@@ -57,6 +63,7 @@ final class SegmentTable {
   }
 
   SegmentTable(SegmentTable original) {
+    internedLists = original.internedLists;
     segmentLists.putAll(original.segmentLists);
   }
 
@@ -87,7 +94,7 @@ final class SegmentTable {
     return Collections.unmodifiableMap(segmentLists);
   }
 
-  Outcome publishSegments(Change.PublishSegments change) {
+  Outcome publishSegments(Change.PublishEncodedSegments change) {
     long version = segmentLists.getOrDefault(change.log(), SegmentList.EMPTY).version();
     if (version != change.expectedVersion()) {
       return Outcome.createFailure(
@@ -109,11 +116,13 @@ final class SegmentTable {
     segmentLists.keySet().removeIf(isDeleted);
   }
 
-  private Segment internMembers(Segment segment) {
+  private Segment internMembers(EncodedSegment segment) {
     if (internedLists.size() >= MAX_INTERNED_LIST_COUNT) {
       internedLists.clear();
     }
-    List<Member> members = internedLists.computeIfAbsent(segment.members(), list -> list);
+    // A slice would retain its whole batch.
+    List<Member> members =
+        internedLists.computeIfAbsent(segment.members().compact(), EncodedSegment::decodeMembers);
     return new Segment(
         segment.id(),
         segment.firstIndex(),
