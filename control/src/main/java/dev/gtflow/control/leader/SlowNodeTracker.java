@@ -119,7 +119,9 @@ final class SlowNodeTracker {
         Math.min(
             (replica.getNodes().size() - 1) / 2,
             isSaturated(loads.getMedianCpuPercent()) ? 1 : Integer.MAX_VALUE);
-    return replica.getSlowNodes().size() + pendingCauses.size() < maxSlowCount
+    // The tested nodes include those whose slowness is still being committed.
+    return Math.max(replica.getSlowNodes().size(), testedNodeIds.size()) + pendingCauses.size()
+            < maxSlowCount
         && !loads.areOtherNodesRecovering(nodeId);
   }
 
