@@ -1,5 +1,5 @@
-# Sourced by each check-mutations.sh, after it defines source_directories and run_seeds, which runs a
-# simulation, and prints a line with "seed N" for a failure. Bugs are applied to a temporary copy.
+# Sourced by each check-mutations.sh, after it defines source_directories and run_seeds, which gets the
+# mutated file, runs a simulation, and prints a line with "seed N" for a failure. Bugs are applied to a temporary copy.
 name_pattern=${1:-.}
 copy_directory=$(mktemp -d)
 trap 'rm -rf "$copy_directory"' EXIT
@@ -20,7 +20,7 @@ check_mutation() {
     return 0
   fi
   printf '%s\n' "${source/"$3"/"$4"}" >"$path"
-  run_seeds >build.log 2>&1 || true
+  run_seeds "$path" >build.log 2>&1 || true
   if failure=$(grep -m 1 -oE 'seed [0-9]+( failed|:).*' build.log ||
     grep -m 1 -oE '\w+Test\.\w+.* <<< (FAILURE|ERROR)' build.log); then
     echo "$1: ${failure:0:150}"

@@ -1,19 +1,31 @@
 #!/usr/bin/env bash
 # Shows that the cluster simulation detects deliberate bugs in checkpoints, channels, producers,
-# sinks and identity. Usage: check-mutations.sh [NAME_PATTERN [SEED_COUNT [THREAD_COUNT]]]
+# sinks, identity, state and operator chains.
+# Usage: check-mutations.sh [NAME_PATTERN [SEED_COUNT [THREAD_COUNT]]]
 set -euo pipefail
 
 seed_count=${2:-2000}
 thread_count=${3:-$(nproc)}
 source_directories=(client/src/main runtime/src/main server/src/main protocol/src/main)
 job_kinds=CHANNEL_TYPES
+# Compiles only the mutated class. A seed counts only if it passes without that class.
 run_seeds() {
-  mvn -B -q -Dquick -Dmaven.test.skip -pl simulation -am package || return
-  for ((first_seed = 0, count = 20; first_seed < seed_count; first_seed += count, count *= 2)); do
-    simulation/simulate --jobs "$job_kinds" "$first_seed" "$count" "$thread_count" || return
+  local classes_directory=$PWD/mutated-classes failure seed
+  rm -rf "$classes_directory"
+  "${JAVA_HOME:+$JAVA_HOME/bin/}javac" -d "$classes_directory" -cp 'simulation/target/dependency/*' "$1" 2>&1 |
+    sed 's/^/ERROR /' || return
+  for ((first_seed = 0, count = thread_count; first_seed < seed_count; first_seed += count, count *= 2)); do
+    while read -r failure; do
+      seed=${failure//[!0-9:]/}
+      if simulation/simulate --jobs "$job_kinds" "${seed%%:*}" 1 >/dev/null; then
+        echo "$failure"
+        return
+      fi
+    done < <(CLASSPATH=$classes_directory simulation/simulate --jobs "$job_kinds" "$first_seed" "$count" "$thread_count" | grep '^seed ')
   done
 }
 source "$(dirname "$0")/../config/mutations.sh"
+mvn -B -q -Dquick -Dmaven.test.skip -pl simulation -am package >build.log
 
 check_mutation release_before_durable OutboundChannel \
   'return new CheckpointSection(' 'release.run(); return new CheckpointSection('
@@ -59,6 +71,40 @@ check_mutation rollback_is_ignored DiskClaim \
   'long seenStartCount =' 'if (true) return Optional.empty(); long seenStartCount ='
 check_mutation foreign_cluster_is_accepted ProcessIdentity \
   'boolean isForeign =' 'boolean isForeign = false &&'
+
+job_kinds=GENERATED
+check_mutation failed_invocation_keeps_state DeadLetterGuard \
+  'store.rollBackTransaction();' 'store.commitTransaction();'
+check_mutation failed_invocation_keeps_output DeadLetterGuard \
+  'emissions.subList(firstEmission, emissions.size()).clear();' ''
+check_mutation rollback_omits_rows KeyedStore \
+  'System.arraycopy(savedFields, 0, rows, start, savedFields.length)' '{}'
+check_mutation rollback_omits_timers TimerColumn \
+  'queue.put(slot, previousDeadline)' '{}'
+check_mutation checkpoint_omits_cancelled_timers TimerColumn \
+  $'beginChange();\n      queue.remove' 'if (store.isInTransaction()) beginChange(); queue.remove'
+check_mutation checkpoint_omits_overwritten_values ValueColumn \
+  'markChanged(store.currentSlot);' ''
+check_mutation checkpoint_omits_collections CollectionColumn \
+  'markChanged(store.currentSlot);' ''
+check_mutation ordered_map_clear_omits_last_position OrderedMap \
+  'column.removeRange(Long.MIN_VALUE, Long.MAX_VALUE);' 'column.removeRange(Long.MIN_VALUE, Long.MAX_VALUE - 1);'
+check_mutation migration_keeps_row_order StateMigration \
+  '.mapToObj(newIndexes::indexOf)' '.boxed()'
+check_mutation migration_omits_timers StateMigration \
+  '.flatMap(stage -> stage.findState(' '.filter(stage -> state.kind() != StateSpec.Kind.TIMER).flatMap(stage -> stage.findState('
+
+job_kinds=EVENT_TIME
+check_mutation mark_ignores_slow_senders SenderMarks \
+  'return millis;' 'return Arrays.stream(marks).max().orElseThrow();'
+check_mutation mark_overtakes_timers MarkTracker \
+  'hasDueTimer ? getTimerOutputMillis(vertex) :' ''
+check_mutation checkpoint_omits_marks SenderMarks \
+  'writer.writeEntry(channelName, sender, marks[sender]);' ''
+check_mutation checkpoint_omits_broadcast_rows MarkTracker \
+  'entries.setEntry(name, 0L);' ''
+check_mutation migration_omits_broadcast_rows SharedEntryMigration \
+  'return subject.map(' 'return subject.filter(any -> entry.kind() != EventTimeEntry.Kind.ROW).map('
 
 # A cluster's seeds seldom fail a task while its input is queued; the channel simulation's do.
 run_seeds() {

@@ -15,6 +15,7 @@ enum Feature {
   BACKUP_RESTORE,
   SPILLED_CELL_READ("runtime.state.CellSpiller#readBlock"),
   SPILLED_KEY_LOAD("runtime.state.KeySpiller#loadEntry"),
+  ORDERED_MAP("runtime.state.OrderedMap#removeRange"),
   STATE_IMPORT("runtime.restore.StateImport#importPartition"),
   STATE_MIGRATION("runtime.chain.StateMigration#convertState"),
   RELAY_TIMEOUT("protocol.overlay.Overlay#handleTimeout"),

@@ -270,7 +270,7 @@ public final class EventTimeJob implements Job {
                 (context, output) -> {
                   KeyStates states = KeyStates.requestStates(context, isReordered);
                   return item -> {
-                    output.emit(runProgram(states, item));
+                    output.emit(runProgram(states, item, context.getCurrentTimeMillis()));
                     if (isInvalid(item)) {
                       throw new IllegalArgumentException("the value is a multiple of 7");
                     }
@@ -285,15 +285,19 @@ public final class EventTimeJob implements Job {
     return item.value % 7 == 0;
   }
 
-  private static Item runProgram(KeyStates states, Item item) {
-    return new Item(item.key, StateProgram.runProgram(states, item.value, item.value % 5 == 0));
+  private static Item runProgram(KeyStates states, Item item, long timeMillis) {
+    return new Item(
+        item.key,
+        StateProgram.runProgram(states, item.value, timeMillis / HOUR_MILLIS, item.value % 5 == 0));
   }
 
   private static List<TimedItem> runPrograms(List<TimedItem> items) {
     KeyStates states = KeyStates.createReference();
     return items.stream()
         .filter(timed -> !isInvalid(timed.item))
-        .map(timed -> new TimedItem(timed.timeMillis, runProgram(states, timed.item)))
+        .map(
+            timed ->
+                new TimedItem(timed.timeMillis, runProgram(states, timed.item, timed.timeMillis)))
         .toList();
   }
 

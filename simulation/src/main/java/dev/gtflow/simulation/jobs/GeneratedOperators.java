@@ -83,7 +83,8 @@ final class GeneratedOperators {
   }
 
   static Item runProgram(KeyStates states, Item item) {
-    return item.withDigest(StateProgram.runProgram(states, item.digest(), item.isAudit()));
+    return item.withDigest(
+        StateProgram.runProgram(states, item.digest(), Math.abs(item.sequence()), item.isAudit()));
   }
 
   /** Mixes the digests of the items that have the same index in both inputs. */

@@ -6,6 +6,7 @@ import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.KeyedTimer;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
+import dev.gtflow.api.state.OrderedMapState;
 import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
 
@@ -15,6 +16,7 @@ record KeyStates(
     ValueState<Long> number,
     ValueState<Cell> value,
     MapState<Long, Cell> map,
+    OrderedMapState<String, Cell> orderedMap,
     ListState<Cell> list,
     KeyedTimer timer) {
   enum Field {
@@ -69,6 +71,7 @@ record KeyStates(
         context.getValueState("number", Codecs.LONG),
         context.getValueState("value", codec),
         context.getMapState("map", Codecs.LONG, codec),
+        context.getOrderedMapState("ordered-map", Codecs.STRING, codec),
         context.getListState("list", codec),
         context.getTimer("distant", StateProgram::checkTimer));
   }
@@ -80,6 +83,7 @@ record KeyStates(
         new ReferenceStates.Value<>(),
         new ReferenceStates.Value<>(),
         new ReferenceStates.Entries<>(),
+        new ReferenceStates.OrderedEntries<>(),
         new ReferenceStates.Elements<>(),
         new ReferenceStates.Timer());
   }

@@ -3,13 +3,16 @@ package dev.gtflow.simulation.jobs;
 import dev.gtflow.api.operator.KeyedTimer;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
+import dev.gtflow.api.state.OrderedMapState;
 import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +90,68 @@ final class ReferenceStates {
     @Override
     public void clear() {
       entries.clear();
+    }
+  }
+
+  static final class OrderedEntries<M, V> implements OrderedMapState<M, V> {
+    private final NavigableMap<Long, Map<M, V>> entriesByPosition = new TreeMap<>();
+
+    @Override
+    public boolean isEmpty() {
+      return entriesByPosition.isEmpty();
+    }
+
+    @Override
+    public @Nullable V get(long position, M id) {
+      return entriesByPosition.getOrDefault(position, Map.of()).get(id);
+    }
+
+    @Override
+    public void put(long position, M id, V value) {
+      entriesByPosition.computeIfAbsent(position, unused -> new HashMap<>()).put(id, value);
+    }
+
+    @Override
+    public void remove(long position, M id) {
+      Map<M, V> entries = entriesByPosition.get(position);
+      if (entries != null && entries.remove(id) != null && entries.isEmpty()) {
+        entriesByPosition.remove(position);
+      }
+    }
+
+    @Override
+    public void removeRange(long firstPosition, long lastPosition) {
+      selectRange(firstPosition, lastPosition).clear();
+    }
+
+    @Override
+    public @Nullable Entry<M, V> findFirst(long firstPosition) {
+      var first = entriesByPosition.ceilingEntry(firstPosition);
+      if (first == null) {
+        return null;
+      }
+      Map.Entry<M, V> entry = first.getValue().entrySet().iterator().next();
+      return new Entry<>(first.getKey(), entry.getKey(), entry.getValue());
+    }
+
+    @Override
+    public void forEachInRange(
+        long firstPosition, long lastPosition, Consumer<? super Entry<M, V>> action) {
+      selectRange(firstPosition, lastPosition)
+          .forEach(
+              (position, entries) ->
+                  entries.forEach((id, value) -> action.accept(new Entry<>(position, id, value))));
+    }
+
+    @Override
+    public void clear() {
+      entriesByPosition.clear();
+    }
+
+    private Map<Long, Map<M, V>> selectRange(long firstPosition, long lastPosition) {
+      return firstPosition > lastPosition
+          ? new TreeMap<>()
+          : entriesByPosition.subMap(firstPosition, true, lastPosition, true);
     }
   }
 

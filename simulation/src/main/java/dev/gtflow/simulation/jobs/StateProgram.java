@@ -20,6 +20,8 @@ final class StateProgram {
   private static final int MAX_OPERATION_COUNT = 4;
   private static final int MAX_BULK_COUNT = 1000;
   private static final int MAX_TEXT_LENGTH = 8000;
+  private static final int POSITION_RANGE = 300;
+  private static final List<String> IDS = List.of("", "a", "a\0", "b".repeat(300));
 
   /** Writes read nothing, so that a store's blind writes meet state that is not in memory. */
   private static final List<Consumer<StateProgram>> WRITES =
@@ -34,7 +36,13 @@ final class StateProgram {
           program -> program.repeat(program::putEntry),
           program -> program.repeat(() -> program.states.map().remove(program.drawMapKey())),
           program -> program.repeat(() -> program.states.list().add(program.drawCell(40))),
-          program -> program.repeat(program::removeElement));
+          program -> program.repeat(program::removeElement),
+          program -> program.putOrderedEntry(2000),
+          program -> program.repeat(() -> program.putOrderedEntry(40)),
+          program -> program.repeat(() -> program.putOrderedEntry(40)),
+          program -> program.repeat(program::removeOrderedEntry),
+          StateProgram::removeShortRange,
+          program -> program.states.orderedMap().removeBefore(program.time - POSITION_RANGE));
 
   private static final List<Consumer<StateProgram>> DELETIONS =
       List.of(
@@ -42,6 +50,13 @@ final class StateProgram {
           program -> program.states.number().clear(),
           program -> program.states.value().clear(),
           program -> program.states.map().clear(),
+          program -> program.states.orderedMap().clear(),
+          program -> program.states.orderedMap().removeBefore(program.drawPosition()),
+          program ->
+              program
+                  .states
+                  .orderedMap()
+                  .removeRange(program.drawPosition(), program.drawPosition()),
           program -> program.states.list().clear(),
           program -> program.states.timer().cancel());
 
@@ -55,6 +70,12 @@ final class StateProgram {
           program -> program.mixNumber(program.states.map().isEmpty() ? 1 : 0),
           program -> program.repeat(program::readEntry),
           StateProgram::readAllEntries,
+          program -> program.mixNumber(program.states.orderedMap().isEmpty() ? 1 : 0),
+          program -> program.repeat(program::readOrderedEntry),
+          program -> program.readFirstEntry(Long.MIN_VALUE),
+          program -> program.readFirstEntry(program.drawPosition()),
+          program -> program.readRange(program.drawPosition(), program.drawPosition()),
+          program -> program.readRange(Long.MIN_VALUE, Long.MAX_VALUE),
           program -> program.mixNumber(program.states.list().size()),
           program -> program.mixCell(program.states.list().peekFirst()),
           program -> program.states.list().forEach(program::mixCell),
@@ -62,17 +83,23 @@ final class StateProgram {
 
   private final KeyStates states;
   private final RandomGenerator random;
+  private final long time;
   private long digest;
 
-  private StateProgram(KeyStates states, long seed) {
+  private StateProgram(KeyStates states, long seed, long time) {
     this.states = states;
+    this.time = time;
     random = new SplittableRandom(seed);
     digest = seed;
   }
 
-  /** Runs the operations that {@code seed} selects. With {@code isAudit}, reads everything. */
-  static long runProgram(KeyStates states, long seed, boolean isAudit) {
-    StateProgram program = new StateProgram(states, seed);
+  /**
+   * Runs the operations that {@code seed} selects. With {@code isAudit}, reads everything.
+   *
+   * @param time rises for each key; most positions in the ordered map are near it
+   */
+  static long runProgram(KeyStates states, long seed, long time, boolean isAudit) {
+    StateProgram program = new StateProgram(states, seed, time);
     if (isAudit) {
       READS.forEach(program::runOperation);
     } else {
@@ -127,6 +154,50 @@ final class StateProgram {
     states.map().forEach((mapKey, cell) -> digest += (2 * mapKey + 1) * cell.computeHash());
   }
 
+  private void putOrderedEntry(int maxTextLength) {
+    states.orderedMap().put(drawPosition(), drawId(), drawCell(maxTextLength));
+  }
+
+  private void removeOrderedEntry() {
+    states.orderedMap().remove(drawPosition(), drawId());
+  }
+
+  private void removeShortRange() {
+    long firstPosition = time + random.nextInt(-POSITION_RANGE, 5);
+    states.orderedMap().removeRange(firstPosition, firstPosition + random.nextInt(-1, 8));
+  }
+
+  private void readOrderedEntry() {
+    mixCell(states.orderedMap().get(drawPosition(), drawId()));
+  }
+
+  /** Any entry of the first position may be returned, but it must be one of the map. */
+  private void readFirstEntry(long firstPosition) {
+    var entry = states.orderedMap().findFirst(firstPosition);
+    if (entry != null) {
+      mixNumber(entry.position());
+      mixNumber(
+          entry.value().equals(states.orderedMap().get(entry.position(), entry.id())) ? 1 : 0);
+    }
+  }
+
+  /** The order of positions counts, but not that of one position's entries. */
+  private void readRange(long firstPosition, long lastPosition) {
+    long[] position = {firstPosition};
+    states
+        .orderedMap()
+        .forEachInRange(
+            firstPosition,
+            lastPosition,
+            entry -> {
+              if (entry.position() != position[0]) {
+                position[0] = entry.position();
+                mixNumber(entry.position());
+              }
+              digest += (2L * entry.id().hashCode() + 1) * entry.value().computeHash();
+            });
+  }
+
   private void removeElement() {
     if (!states.list().isEmpty()) {
       states.list().removeFirst();
@@ -152,6 +223,17 @@ final class StateProgram {
   /** Half of the keys come from a small range, so that operations meet the same entry. */
   private long drawMapKey() {
     return random.nextBoolean() ? random.nextInt(-2, 4) : random.nextInt(-2048, 2048);
+  }
+
+  private long drawPosition() {
+    if (random.nextInt(200) == 0) {
+      return random.nextBoolean() ? Long.MIN_VALUE : Long.MAX_VALUE;
+    }
+    return time + random.nextInt(random.nextBoolean() ? -2 : -2 * POSITION_RANGE, 3);
+  }
+
+  private String drawId() {
+    return IDS.get(random.nextInt(random.nextInt(16) == 0 ? IDS.size() : 3));
   }
 
   /** Most texts are near the length up to which a value is stored beside its key. */
