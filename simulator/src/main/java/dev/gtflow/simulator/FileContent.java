@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A file's bytes in the page cache, and the history needed to return to what was synced. */
 final class FileContent {
+  private static final int READ_AHEAD_BYTES = 16 << 10;
   static final int SECTOR_BYTES = 512;
 
   /** A write of {@code data}, or a truncation at {@code position} if that is null. */
@@ -20,10 +21,25 @@ final class FileContent {
   private final List<Change> unsyncedChanges = new ArrayList<>();
   private final BitSet unreadableSectors = new BitSet();
   private byte[] bytes = new byte[0];
+  private int readWindowStart;
+  private int readWindowEnd;
   private int size;
 
   int getSize() {
     return size;
+  }
+
+  /**
+   * Models a page cache that keeps only the last read of each file and its read-ahead. Returns
+   * whether the range was outside of that.
+   */
+  boolean moveReadWindow(int position, int length) {
+    boolean isMiss = position < readWindowStart || position + length > readWindowEnd;
+    if (isMiss) {
+      readWindowStart = position;
+      readWindowEnd = position + length + READ_AHEAD_BYTES;
+    }
+    return isMiss;
   }
 
   void read(int position, ByteBuffer target) {

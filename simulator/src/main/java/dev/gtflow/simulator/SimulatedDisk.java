@@ -307,7 +307,9 @@ public final class SimulatedDisk implements Disk {
         throw new IOException("Input/output error");
       }
       long maxDelayNanos = simulator.getMaxDiskReadDelay().toNanos();
-      if (maxDelayNanos > 0 && SimulatedProcess.findRunning().isPresent()) {
+      if (maxDelayNanos > 0
+          && SimulatedProcess.findRunning().isPresent()
+          && content.moveReadWindow((int) position, target.remaining())) {
         simulator.chargeTime(random.nextLong(maxDelayNanos));
       }
       content.read((int) position, target);

@@ -56,7 +56,7 @@ public final class Simulator {
     return new SimulatedDisk(this, random.split());
   }
 
-  /** Makes each read of a process, from any disk, take a random time up to {@code delay}. */
+  /** Makes each read that misses the page cache, on any disk, take a random time up to {@code delay}. */
   public void setMaxDiskReadDelay(Duration delay) {
     maxDiskReadDelay = delay;
   }
@@ -146,6 +146,10 @@ public final class Simulator {
 
   public Set<String> getFeatures() {
     return Collections.unmodifiableSet(features);
+  }
+
+  public long getEventCount() {
+    return eventCount;
   }
 
   /** Returns a digest of all event times so far, to verify that a seed replays. */
