@@ -26,12 +26,17 @@ final class NodeInvariants {
   private static void checkTasks(SimulatedNode node, ClusterShape shape) {
     long maxRetainedBytes = shape.tasks().retainedOutputBytes() + BOUND_EXCESS_BYTES;
     for (TaskStatus status : node.getNode().getTaskStatuses()) {
-      if (status.state() == TaskState.SUSPENDED
-          || status.retainedOutputBytes() > maxRetainedBytes) {
+      if (isSuspendedByFailure(status) || status.retainedOutputBytes() > maxRetainedBytes) {
         throw new Violation(
             "a task of " + node + " is suspended or above its memory bound: " + status);
       }
     }
+  }
+
+  /** A new task refuses an upgrade by its suspension, and the administrator judges that refusal. */
+  private static boolean isSuspendedByFailure(TaskStatus status) {
+    return status.state() == TaskState.SUSPENDED
+        && !status.stallCause().orElse("").contains("its keys cannot be checked");
   }
 
   private static void checkMemoryBudget(SimulatedNode node, ClusterShape shape) {

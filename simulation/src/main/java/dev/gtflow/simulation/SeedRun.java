@@ -34,7 +34,8 @@ final class SeedRun {
           Fault.CODE_CHANGE);
 
   /** The size of a run that kept every promise. */
-  record Result(int faultCount, long recordCount, Set<String> features, long eventCount, long traceHash) {}
+  record Result(
+      int faultCount, long recordCount, Set<String> features, long eventCount, long traceHash) {}
 
   private final Simulator simulator;
   private final RandomGenerator random;
@@ -108,7 +109,12 @@ final class SeedRun {
         restoreBackup(schedule.choose(workload.getBackups().getCompleteBackups()));
       }
     }
-    return new Result(faultCount, recordCount, simulator.getFeatures(), simulator.getEventCount(), simulator.getTraceHash());
+    return new Result(
+        faultCount,
+        recordCount,
+        simulator.getFeatures(),
+        simulator.getEventCount(),
+        simulator.getTraceHash());
   }
 
   private int injectFaults(FaultInjector target, List<Fault> kinds) {

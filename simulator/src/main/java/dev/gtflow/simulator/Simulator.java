@@ -56,7 +56,10 @@ public final class Simulator {
     return new SimulatedDisk(this, random.split());
   }
 
-  /** Makes each read that misses the page cache, on any disk, take a random time up to {@code delay}. */
+  /**
+   * Makes each read that misses the page cache, on any disk, take a random time up to {@code
+   * delay}.
+   */
   public void setMaxDiskReadDelay(Duration delay) {
     maxDiskReadDelay = delay;
   }
