@@ -18,10 +18,15 @@ final class InstalledProduct {
   private final Path directory;
 
   InstalledProduct(Path directory) throws IOException, InterruptedException {
-    this.directory = Files.createDirectories(directory);
-    extractArchive(
+    this(
+        directory,
         Path.of(
             System.getProperty("gtflow.projectDirectory"), "distribution/target/gtflow.tar.gz"));
+  }
+
+  InstalledProduct(Path directory, Path archive) throws IOException, InterruptedException {
+    this.directory = Files.createDirectories(directory);
+    extractArchive(archive);
   }
 
   void extractArchive(Path archive) throws IOException, InterruptedException {

@@ -11,6 +11,7 @@ import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.system.SystemEnvironment;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.WireWriter;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -174,6 +175,25 @@ class SocketNetworkTest {
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
     assertThat(startClient("produce-token").call(address, greeting).join()).isEqualTo(greeting);
+  }
+
+  @Test
+  void tellsAnEarlierReleaseTheUpgradeStepsInItsOwnWireVersion() throws IOException {
+    try (Socket socket = new Socket(address.host(), address.port())) {
+      WireWriter version = new WireWriter();
+      version.writeFixedInt(4);
+      WireWriter hello = new WireWriter();
+      hello.writeFixedInt(Integer.BYTES);
+      hello.writeFixedInt(version.toBytes().computeChecksum());
+      hello.writeRaw(version.toBytes());
+      socket.getOutputStream().write(hello.toBytes().toArray());
+
+      byte[] reply = socket.getInputStream().readAllBytes();
+
+      assertThat(Bytes.wrap(reply).slice(FrameDecoder.HEADER_BYTES, Integer.BYTES))
+          .isEqualTo(version.toBytes());
+      assertThat(reply).asString(StandardCharsets.UTF_8).contains("stop all nodes");
+    }
   }
 
   @Test

@@ -1,0 +1,52 @@
+# The fleet job on 400 machines
+
+400 one-core servers with TLS run 300 truck tasks and 100 ledger tasks. Four 8-core machines send 1.5 million events/s with `gtflow bench`, and check every record.
+Traffic passes through tunnels that use each machine's core, and machines differ in speed by up to a factor of 2. Each figure is one run.
+
+## Revision 9acb93c8
+
+180 random servers (45%) were paused from second 160 to 220.
+
+| | Default (stripes of 256) | `max.fault.tolerance=44` (64) | Limit |
+|---|---|---|---|
+| Deploy | 18 s | 13 s | |
+| Before any fault | **Never current:** up to 115 s behind | `billing` p99 mostly 1.3 to 2.6 s; stalls of up to 14 s | p99 of about 0.4 s |
+| Times that a healthy node was declared down; evacuated, by second 160 | 68; 56 | 10; 11 | 0 |
+| Longest latency across the pause | 71 to 84 s behind, with the earlier backlog | 38 to 41 s | About 3 s |
+| Tasks on their final owner: half, 90%, last | 2.7, 37, 48 s | 16, 32, 58 s | 2.2 s |
+| Tasks first restored: half, 90%, last | 13, 27, 58 s | 13, 20, 35 s | |
+| One restore of 200 trucks: median, 90%, longest | 9, 17, 29 s | 4, 12, 22 s | A few round trips |
+| Output | Not checked to the end | Exact, 436 million events | |
+
+The latency limit is one tick of 250 ms, two commits of 56 ms (the control below, with 30 peers) and the read. The recovery limit is the failure timeout of 2 s and a few round trips.
+
+| Share of the median machine's core, seconds 100 to 160 | Default | 64 members |
+|---|---|---|
+| Computing: a task's thread | 0.5% | 0.9% |
+| Sending and receiving: the main loop | 17% | 16% |
+| Disk: the checkpoint journal's thread; waiting for the disk | 2%; 1% | 3%; 2% |
+| The whole node process, with compilers and collector | 27% | 27% |
+| Tunnels, interrupts and other processes | 40% | 38% |
+| Stolen by the hypervisor | 23% | 14% |
+| Idle | 7% | 18% |
+
+The nodes took 107 cores for work that three servers do on 0.6. As a control, the same machines ran a Python program without TLS or disk, which sends to its peers at
+aligned ticks, and waits for 15/16 of the answers:
+
+| Peers; ticks a second | Median machine busy, with steal | Round: p50; p99 |
+|---|---|---|
+| 4; 4 | 5% | 4; 17 ms |
+| 30; 4 | 14% | 14; 56 ms |
+| 64; 4 | 21% | 22; 106 ms |
+| 256; 2 | 37% | 130; 398 ms |
+
+**Why the last were last,** with 64 members: the failure was detected in 2.2 s, and then 166 tasks started on 9 servers, up to 30 on one core. Those stalled, were declared down,
+and passed their tasks on. In all, 195 tasks started 449 times.
+
+## With the overlay and bounded placement
+
+The simulation passed the configuration that collapsed, and local processes share no tunnels, so only real machines answer these questions:
+
+1. Do [cells or the grid](overlay.md) hold the load with stripes of 256, and can one core carry a hub?
+2. What remains of a node's CPU time and packets?
+3. How long is the stall when 45% fall silent, with the controller and relays among them, and which phase of the takeover is longest?
