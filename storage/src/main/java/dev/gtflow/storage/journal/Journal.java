@@ -443,7 +443,7 @@ public final class Journal {
               .mapToObj(entryIndex -> index.findShard(segment, entryIndex))
               .takeWhile(Objects::nonNull)
               .iterator();
-      batchReader.readShards(
+      batchReader.readPrefix(
           ShardIndex.takeShards(consecutive, maxBytes), shards -> onRead.accept(shards.stream()));
     }
     return result;

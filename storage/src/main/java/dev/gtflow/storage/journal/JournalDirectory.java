@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,11 +48,18 @@ record JournalDirectory(Disk disk, String path) {
    * transient, as when file descriptors are exhausted, so it says nothing about the stored bytes.
    */
   List<Optional<Bytes>> readShards(List<StoredShard> shards) {
+    return readShards(shards, () -> false);
+  }
+
+  /** Like {@link #readShards(List)}, but ends after the first shard at which {@code isOverdue}. */
+  List<Optional<Bytes>> readShards(List<StoredShard> shards, BooleanSupplier isOverdue) {
     List<Optional<Bytes>> result = new ArrayList<>();
-    while (result.size() < shards.size()) {
+    BooleanSupplier hasNext =
+        () -> result.size() < shards.size() && (result.isEmpty() || !isOverdue.getAsBoolean());
+    while (hasNext.getAsBoolean()) {
       long fileId = shards.get(result.size()).fileId();
       try (DiskFile file = openFile(fileId)) {
-        while (result.size() < shards.size() && shards.get(result.size()).fileId() == fileId) {
+        while (hasNext.getAsBoolean() && shards.get(result.size()).fileId() == fileId) {
           result.add(Optional.of(shards.get(result.size()).readData(file::readBytes)));
         }
       } catch (IOException e) {
@@ -59,7 +67,7 @@ record JournalDirectory(Disk disk, String path) {
         result.add(Optional.empty());
       }
     }
-    return result.subList(0, shards.size());
+    return result.subList(0, Math.min(result.size(), shards.size()));
   }
 
   /** Syncs a file that a killed process may have left in the page cache only. */

@@ -1,10 +1,12 @@
 package dev.gtflow.storage.journal;
 
 import dev.gtflow.protocol.cluster.SegmentId;
+import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -15,6 +17,12 @@ import org.slf4j.LoggerFactory;
 /** Reads and verifies shards for the main loop, and records which of them are unreadable. */
 final class ShardReader {
   private static final Logger LOG = LoggerFactory.getLogger(ShardReader.class);
+
+  /**
+   * Each shard may cost a seek, and commits wait on the same loop. A limit in bytes alone lets the
+   * queue outlast the readers' timeouts. See journal/bug-slow-reads-collapse.md.
+   */
+  private static final long MAX_PREFIX_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final DiskLoop diskLoop;
   private final JournalDirectory directory;
@@ -38,12 +46,19 @@ final class ShardReader {
   /** Reads shards from journal files. The result is empty for each that is unreadable. */
   void readShards(List<StoredShard> shards, Consumer<List<Optional<Shard>>> callback) {
     diskLoop.submit(
-        () -> directory.readShards(shards),
-        data ->
-            callback.accept(
-                IntStream.range(0, shards.size())
-                    .mapToObj(i -> verifyShard(shards.get(i), data.get(i)))
-                    .toList()));
+        () -> directory.readShards(shards), data -> callback.accept(verifyShards(shards, data)));
+  }
+
+  /** Like {@link #readShards}, for as many as the disk delivers in {@link #MAX_PREFIX_NANOS}. */
+  void readPrefix(List<StoredShard> shards, Consumer<List<Optional<Shard>>> callback) {
+    diskLoop.submit(
+        () -> {
+          EventLoop loop = diskLoop.loop();
+          long startNanos = loop.nowNanos();
+          return directory.readShards(
+              shards, () -> loop.nowNanos() - startNanos > MAX_PREFIX_NANOS);
+        },
+        data -> callback.accept(verifyShards(shards, data)));
   }
 
   /** Runs {@link ExtentDirectory#readShards}. */
@@ -70,6 +85,12 @@ final class ShardReader {
               });
           callback.accept(shards);
         });
+  }
+
+  private List<Optional<Shard>> verifyShards(List<StoredShard> shards, List<Optional<Bytes>> data) {
+    return IntStream.range(0, data.size())
+        .mapToObj(shardIndex -> verifyShard(shards.get(shardIndex), data.get(shardIndex)))
+        .toList();
   }
 
   private Optional<Shard> verifyShard(StoredShard stored, Optional<Bytes> data) {
