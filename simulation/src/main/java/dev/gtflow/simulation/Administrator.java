@@ -7,6 +7,7 @@ import dev.gtflow.protocol.admin.ChangeNode;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.cluster.NodeCatalog;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.Bytes;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -177,10 +178,10 @@ final class Administrator {
   }
 
   private CompletableFuture<Void> requestUpgrade(boolean changesCode) {
-    return admin.upgradeJob(
-        job.getJobName(),
-        ChannelTypesJob.createJar(changesCode ? ++codeVersion : codeVersion),
-        changesCode ? job.drawUpgradeOptions(random) : UpgradeOptions.DEFAULT);
+    Bytes jar = ChannelTypesJob.createJar(changesCode ? ++codeVersion : codeVersion);
+    return KeyStatements.upgradeWithUnchangedKeys(
+        changesCode ? job.drawUpgradeOptions(random) : UpgradeOptions.DEFAULT,
+        options -> admin.upgradeJob(job.getJobName(), jar, options));
   }
 
   private CompletableFuture<Void> requestRepartitioning() {

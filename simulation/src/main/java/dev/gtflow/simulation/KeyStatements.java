@@ -10,17 +10,23 @@ final class KeyStatements {
   private KeyStatements() {}
 
   /**
-   * Repeats an upgrade with {@code --keys-unchanged} only if its samples are inconclusive. A report
-   * of a changed key stays a failure.
+   * Repeats an upgrade with {@code --keys-unchanged} only if its samples are inconclusive. No
+   * simulated job changes its keys, so a report of such a change is a bug.
    */
   static CompletableFuture<Void> upgradeWithUnchangedKeys(
       UpgradeOptions options, Function<UpgradeOptions, CompletableFuture<Void>> upgrade) {
     return upgrade
         .apply(options)
         .exceptionallyCompose(
-            cause ->
-                RequestException.from(cause).getMessage().contains("its keys cannot be checked")
-                    ? upgrade.apply(options.withUnchangedKeys())
-                    : CompletableFuture.failedFuture(cause));
+            cause -> {
+              String message = RequestException.from(cause).getMessage();
+              if (message.contains("now get the key")) {
+                throw new IllegalStateException(
+                    "unchanged keys were reported as changed: " + message);
+              }
+              return message.contains("its keys cannot be checked")
+                  ? upgrade.apply(options.withUnchangedKeys())
+                  : CompletableFuture.failedFuture(cause);
+            });
   }
 }
