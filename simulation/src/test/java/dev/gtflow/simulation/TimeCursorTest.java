@@ -56,6 +56,22 @@ class TimeCursorTest {
     assertThat(job.readLinesAfter(job.findCursor(timeMillis))).containsExactly("new");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 3000", "1, 3000", "2, 4900"})
+  void includesARecordRightAfterTheTimeDespiteAToleratedClockError(int slowIndex, int lagMillis) {
+    servers.forEach(server -> server.getProcess().kill());
+    simulator.runFor(Duration.ofSeconds(20));
+    servers.get(slowIndex).setClockOffset(Duration.ofMillis(-lagMillis));
+    servers.get(slowIndex).ensureRunning();
+    servers.get((slowIndex + 1) % servers.size()).ensureRunning();
+    simulator.runFor(Duration.ofSeconds(30));
+
+    long timeMillis = simulator.getWallClockMillis();
+    job.sendLines(List.of("new"));
+
+    assertThat(job.readLinesAfter(job.findCursor(timeMillis))).containsExactly("new");
+  }
+
   @Test
   void correctedRestartsDoNotAddUpToAnEarlyExpiry() {
     restartWithFastClocks();

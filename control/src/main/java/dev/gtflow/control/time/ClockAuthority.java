@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.HOURS;
 import dev.gtflow.protocol.cluster.ClockReading;
 import dev.gtflow.protocol.cluster.ClockSteps;
 import dev.gtflow.protocol.cluster.JobCatalog;
+import dev.gtflow.protocol.env.ClusterClock;
 import dev.gtflow.protocol.env.EventLoop;
 import java.util.Collection;
 import java.util.Optional;
@@ -61,7 +62,7 @@ final class ClockAuthority {
     }
     long baseMillis = clock.getSteadyMillis();
     long offsetMillis = range.lowMillis();
-    if (range.getWidthMillis() > ClockService.MAX_CLOCK_ERROR_MILLIS) {
+    if (range.getWidthMillis() > ClusterClock.MAX_CLOCK_ERROR_MILLIS) {
       // Further servers may decide. Otherwise the recorded time exposes a clock that is behind.
       if (!hasDisagreementLasted()
           || (recorded.isEmpty() && range.getWidthMillis() > MAX_COUNTED_OUTAGE_MILLIS)) {
@@ -79,7 +80,7 @@ final class ClockAuthority {
     long steadyMillis =
         recorded.map(last -> continueSteadyTime(last, timeMillis)).orElse(timeMillis);
     ClockReading reading = new ClockReading(timeMillis, steadyMillis);
-    boolean isProvisional = range.getWidthMillis() > ClockService.MAX_CLOCK_ERROR_MILLIS;
+    boolean isProvisional = range.getWidthMillis() > ClusterClock.MAX_CLOCK_ERROR_MILLIS;
     proposal =
         Optional.of(
             new Proposal(reading, baseMillis, range.highMillis() - offsetMillis, isProvisional));
@@ -107,7 +108,7 @@ final class ClockAuthority {
     long offsetMillis = range.clampMillis(clock.getOffsetMillis());
     long stepMillis = offsetMillis - clock.getOffsetMillis();
     if (Math.abs(stepMillis) < MIN_STEP_MILLIS) {
-      if (range.getWidthMillis() <= ClockService.MAX_CLOCK_ERROR_MILLIS) {
+      if (range.getWidthMillis() <= ClusterClock.MAX_CLOCK_ERROR_MILLIS) {
         clock.setProvisional(false);
       }
       clearDisagreement();

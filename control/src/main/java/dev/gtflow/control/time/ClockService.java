@@ -37,7 +37,6 @@ import org.slf4j.LoggerFactory;
  * ClockAuthority}. Main loop only.
  */
 public final class ClockService {
-  public static final long MAX_CLOCK_ERROR_MILLIS = 5_000;
   static final long REPORT_LIFETIME_NANOS = SECONDS.toNanos(5);
 
   private static final Logger LOG = LoggerFactory.getLogger(ClockService.class);
@@ -120,7 +119,7 @@ public final class ClockService {
       return Optional.of("it runs no task until the clocks of a majority of the servers agree");
     }
     long errorMillis = getWallClockErrorMillis();
-    return Math.abs(errorMillis) <= MAX_CLOCK_ERROR_MILLIS
+    return Math.abs(errorMillis) <= ClusterClock.MAX_CLOCK_ERROR_MILLIS
         ? Optional.empty()
         : Optional.of(
             "its clock is %d s %s the cluster time, and is ignored"

@@ -3,6 +3,9 @@ package dev.gtflow.protocol.env;
 /** The time that all nodes share, which no minority of wrong clocks can change. Thread-safe. */
 @FunctionalInterface
 public interface ClusterClock {
+  /** Wall clocks that differ by at most this much count as correct. */
+  long MAX_CLOCK_ERROR_MILLIS = 5_000;
+
   /** Returns the time of day. It steps when the wall clocks of a majority of the servers do. */
   long getTimeMillis();
 

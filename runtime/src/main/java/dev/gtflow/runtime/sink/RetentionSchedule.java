@@ -10,6 +10,7 @@ import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.ClusterClock;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.route.RouteService;
 import dev.gtflow.runtime.spec.JobDefinitions;
@@ -47,6 +48,8 @@ final class RetentionSchedule {
 
   /**
    * Converts a time of day to the earliest time of the job's {@link SinkClock} that it may mean.
+   * The cluster follows its slowest tolerated clock, so a commit may be stamped that much too
+   * early.
    */
   long convertTime(long jobId, long timeMillis) {
     SinkClock clock =
@@ -55,11 +58,14 @@ final class RetentionSchedule {
             .findJob(jobId)
             .map(job -> JobDefinitions.decodeDefinition(job).sinkClock())
             .orElse(SinkClock.DEFAULT);
-    return SinkClocks.toEarliestJobMillis(
-        clock,
-        services.cluster().getClockSteps(),
-        timeMillis,
-        readClock(services.clock().getMaxLagMillis()));
+    long jobMillis =
+        SinkClocks.toEarliestJobMillis(
+            clock,
+            services.cluster().getClockSteps(),
+            timeMillis,
+            readClock(services.clock().getMaxLagMillis()));
+    // The minimum guards against an overflow.
+    return Math.min(jobMillis, jobMillis - ClusterClock.MAX_CLOCK_ERROR_MILLIS);
   }
 
   /**

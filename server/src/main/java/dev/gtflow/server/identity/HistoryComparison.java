@@ -1,6 +1,6 @@
 package dev.gtflow.server.identity;
 
-import dev.gtflow.control.time.ClockService;
+import dev.gtflow.protocol.env.ClusterClock;
 import dev.gtflow.protocol.identity.Observation;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.server.identity.WitnessMessages.WitnessReply;
@@ -135,7 +135,7 @@ final class HistoryComparison {
       return !hasMissedLossOf(other);
     }
     // A recorded time in the future shows wrong clocks, which order no histories.
-    if (local.timeMillis() > startTimeMillis + ClockService.MAX_CLOCK_ERROR_MILLIS) {
+    if (local.timeMillis() > startTimeMillis + ClusterClock.MAX_CLOCK_ERROR_MILLIS) {
       return false;
     }
     if (local.timeMillis() != other.history().timeMillis()) {
