@@ -103,16 +103,6 @@ final class DeclarationContext implements KeyedContext<Object>, InternalStates {
   }
 
   @Override
-  public <T> ValueState<T> getInternalValueWithFallback(String name, Codec<T> codec) {
-    return getInternalValue(name, codec);
-  }
-
-  @Override
-  public boolean mayWriteInternalState() {
-    return false;
-  }
-
-  @Override
   @SuppressWarnings("unchecked")
   public <T> ValueState<T> getInternalValue(String name, Codec<T> codec) {
     return createHandle(ValueState.class);

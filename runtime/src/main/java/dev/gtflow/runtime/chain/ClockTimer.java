@@ -5,7 +5,6 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.operator.KeyedTimer;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.protocol.env.ClusterClock;
-import dev.gtflow.runtime.state.InternalColumns;
 import dev.gtflow.runtime.state.TimerColumn;
 import java.util.function.LongConsumer;
 
@@ -29,7 +28,7 @@ final class ClockTimer implements KeyedTimer {
   private final Invocation invocation;
   private final TimerColumn column;
   private final ValueState<ProvisionalDeadline> provisional;
-  private final InternalColumns internalColumns;
+
   private final ClusterClock clock;
   private final LongConsumer callback;
 
@@ -38,8 +37,8 @@ final class ClockTimer implements KeyedTimer {
     this.clock = clock;
     this.callback = callback;
     column = invocation.store.createTimers(columnName);
-    internalColumns = invocation.store.getInternalColumns();
-    provisional = internalColumns.createValue(columnName + "#provisional", CODEC);
+    provisional =
+        invocation.store.getInternalColumns().createValue(columnName + "#provisional", CODEC);
   }
 
   TimerColumn getColumn() {
@@ -69,7 +68,7 @@ final class ClockTimer implements KeyedTimer {
   @Override
   public void set(long timeMillis) {
     column.set(timeMillis);
-    if (invocation.hasExposedClock && clock.isProvisional() && internalColumns.isWritable()) {
+    if (invocation.hasExposedClock && clock.isProvisional()) {
       provisional.set(new ProvisionalDeadline(timeMillis, clock.getOffsetMillis(), timeMillis));
     } else {
       provisional.clear();

@@ -6,6 +6,7 @@ import dev.gtflow.api.state.ValueState;
 import dev.gtflow.runtime.state.InternalColumns;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.TransientValues;
+import org.jspecify.annotations.Nullable;
 
 /** Completes {@link KeySenders} in a sender that has records of several origins. */
 final class KeyOrigins {
@@ -16,7 +17,7 @@ final class KeyOrigins {
   /** A key's origin in the low half, and {@link #originCount} in the high half. */
   private final ValueState<Long> durableOrigin;
 
-  /** The same, while this task cannot checkpoint them. */
+  /** The same, in a task without checkpoints. */
   private final TransientValues transientOrigins;
 
   KeyOrigins(KeyedStore store, String channelName, int originCount, boolean isCheckpointed) {
@@ -24,38 +25,30 @@ final class KeyOrigins {
     this.originCount = originCount;
     columns = store.getInternalColumns();
     durableOrigin = columns.createValue("#origins/" + channelName, Codecs.LONG);
-    transientOrigins =
-        isCheckpointed
-            ? columns.createTransientValues(this::persistOrigin)
-            : new TransientValues(store);
+    transientOrigins = new TransientValues(store);
   }
 
   /** Returns false if {@code key} has come from another origin. No key may be active. */
   boolean tryAcceptKey(byte[] key, int origin) {
-    Text name = Text.wrap(key, 0, key.length);
-    boolean isDurable = isCheckpointed && columns.isWritable();
-    Long stored = null;
-    if (isDurable) {
-      columns.selectTaskLocalKey(key);
-      stored = durableOrigin.get();
-    }
-    byte[] encoded = transientOrigins.findValue(name);
-    Long previous = encoded == null ? stored : Codecs.LONG.decode(encoded, 0, encoded.length);
     long current = ((long) originCount << Integer.SIZE) | origin;
-    if (previous != null && previous >> Integer.SIZE == originCount && previous != current) {
-      return false;
+    Long previous = findOrigin(key);
+    if (previous != null && previous >> Integer.SIZE == originCount) {
+      return previous == current;
     }
-    if (!isDurable) {
-      transientOrigins.putValue(name, Codecs.LONG.encode(current));
-    } else if (stored == null || stored != current) {
-      transientOrigins.removeValue(name);
+    if (isCheckpointed) {
       durableOrigin.set(current);
+    } else {
+      transientOrigins.putValue(Text.wrap(key, 0, key.length), Codecs.LONG.encode(current));
     }
     return true;
   }
 
-  private void persistOrigin(byte[] key, byte[] encoded) {
-    columns.selectTaskLocalKey(key);
-    durableOrigin.set(Codecs.LONG.decode(encoded, 0, encoded.length));
+  private @Nullable Long findOrigin(byte[] key) {
+    if (isCheckpointed) {
+      columns.selectTaskLocalKey(key);
+      return durableOrigin.get();
+    }
+    byte[] encoded = transientOrigins.findValue(Text.wrap(key, 0, key.length));
+    return encoded == null ? null : Codecs.LONG.decode(encoded, 0, encoded.length);
   }
 }

@@ -45,7 +45,7 @@ public final class KeySenders {
         invocation
             .store
             .getInternalColumns()
-            .createValueWithFallback(
+            .createValue(
                 StateNames.ofState(stage, "#sender-" + inputIndex), Codecs.ofRecord(Sender.class));
   }
 

@@ -188,7 +188,7 @@ final class MarkTracker {
     return record -> {
       loadState();
       if (record instanceof MarkCodec.Mark mark) {
-        marks.receiveMark(mark, store.getInternalColumns().isWritable(), this::writeMarkEntry);
+        marks.receiveMark(mark, this::writeMarkEntry);
         hasWork = true;
       } else if (record instanceof MarkCodec.RegroupedEvent regrouped) {
         invocation.emitRegrouped(events, regrouped.event());

@@ -529,7 +529,7 @@ public final class OperatorChain {
   /** A receiver without a key checks the key of a later stage, so it must know the exceptions. */
   private @Nullable BooleanSupplier createRegroupingTest(ChannelPlan outbound) {
     return outbound.routing() == Routing.FORWARD && outbound.channel().type().isComplete()
-        ? () -> invocation.isKeyObsolete() && invocation.store.getInternalColumns().isWritable()
+        ? invocation::isKeyObsolete
         : null;
   }
 

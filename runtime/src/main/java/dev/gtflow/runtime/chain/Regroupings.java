@@ -55,10 +55,8 @@ final class Regroupings {
   private boolean tryAddRegroupingId(long id) {
     Text name = Text.of("upgrade-" + id);
     boolean isNew =
-        id != 0
-            && !windowResults.isEmpty()
-            && store.getInternalColumns().isWritable()
-            && !regroupings.copyEntries().containsKey(name);
+        id != 0 && !windowResults.isEmpty() && !regroupings.copyEntries().containsKey(name);
+
     if (isNew) {
       regroupings.setEntry(name, Long.MIN_VALUE);
     }

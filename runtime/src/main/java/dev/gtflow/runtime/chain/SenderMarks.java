@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * The last mark of each sender of one channel. An upgrade that adds a producer lowers marks, so a
  * mark counts only in the deployment that sent it. Each epoch of a sender therefore begins with a
- * tag of its deployment. A tag is a mark below every event time, which earlier releases tolerate.
+ * tag of its deployment. A tag is a mark below every event time.
  */
 final class SenderMarks {
   private static final String TAG_SUFFIX = "#deployment";
@@ -27,7 +27,7 @@ final class SenderMarks {
     ownTag = computeTag(deploymentId);
     marks = new long[senderCount];
     Arrays.fill(marks, Long.MIN_VALUE);
-    // A sender of an earlier release sends no tag.
+    // A checkpoint of format level 2 may have marks without tags.
     tags = new long[senderCount];
     Arrays.fill(tags, ownTag);
   }
@@ -41,8 +41,7 @@ final class SenderMarks {
     return List.of(channelName, channelName + TAG_SUFFIX);
   }
 
-  /** Until the cluster {@code isFinalized}, a sender may begin a deployment without its tag. */
-  void receiveMark(MarkCodec.Mark mark, boolean isFinalized, EntryWriter writer) {
+  void receiveMark(MarkCodec.Mark mark, EntryWriter writer) {
     int sender = mark.sender();
     if (mark.timeMillis() != Long.MIN_VALUE && mark.timeMillis() <= MAX_TAG) {
       tags[sender] = mark.timeMillis();
@@ -50,10 +49,6 @@ final class SenderMarks {
       writer.writeEntry(channelName + TAG_SUFFIX, sender, tags[sender]);
     } else {
       marks[sender] = mark.timeMillis();
-      if (!isFinalized && tags[sender] != ownTag) {
-        tags[sender] = ownTag;
-        writer.writeEntry(channelName + TAG_SUFFIX, sender, ownTag);
-      }
     }
     writer.writeEntry(channelName, sender, marks[sender]);
   }

@@ -33,7 +33,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -66,14 +65,11 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
   private long eventTimeMillis = Long.MIN_VALUE;
   private final @Nullable RestoreHandler restoreHandler;
 
-  /** The handler's latest pass over the keys. */
+  /** The handler's pass over the keys. */
   private @Nullable KeyScan updateScan;
 
   private boolean isUpdateComplete;
   private long unvisitedKeyCount;
-
-  /** Whether internal state was writable when that pass began. */
-  private boolean wasFinalized;
 
   StageRunner(
       Stage stage,
@@ -190,9 +186,7 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
     if (!hasRestoreUpdates()) {
       return false;
     }
-    if (updateScan == null || wasFinalized != mayWriteInternalState()) {
-      Optional.ofNullable(updateScan).ifPresent(KeyScan::close);
-      wasFinalized = mayWriteInternalState();
+    if (updateScan == null) {
       updateScan = new KeyScan(invocation.store);
       unvisitedKeyCount = invocation.store.getKeyCount();
     }
@@ -222,7 +216,7 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
   }
 
   private boolean hasRestoreUpdates() {
-    return restoreHandler != null && (!isUpdateComplete || wasFinalized != mayWriteInternalState());
+    return restoreHandler != null && !isUpdateComplete;
   }
 
   boolean tryResume() {
@@ -304,24 +298,11 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
   }
 
   @Override
-  public boolean mayWriteInternalState() {
-    return invocation.store.getInternalColumns().isWritable();
-  }
-
-  @Override
   public <T> ValueState<T> getInternalValue(String name, Codec<T> codec) {
     return invocation
         .store
         .getInternalColumns()
         .createValue(StateNames.ofState(stage, name), codec);
-  }
-
-  @Override
-  public <T> ValueState<T> getInternalValueWithFallback(String name, Codec<T> codec) {
-    return invocation
-        .store
-        .getInternalColumns()
-        .createValueWithFallback(StateNames.ofState(stage, name), codec);
   }
 
   @Override

@@ -113,13 +113,12 @@ final class InterruptionHistory {
       return;
     }
     compactIntervals();
-    if (store.getInternalColumns().isWritable()) {
-      List<Interval> intervals = new ArrayList<>();
-      endsByStart.forEach((start, end) -> intervals.add(new Interval(taskName, start, end)));
-      intervals.add(new Interval(taskName, polledUntilMillis, OPEN_END));
-      writeIntervals(intervals);
-      storedUntilMillis = polledUntilMillis;
-    }
+
+    List<Interval> intervals = new ArrayList<>();
+    endsByStart.forEach((start, end) -> intervals.add(new Interval(taskName, start, end)));
+    intervals.add(new Interval(taskName, polledUntilMillis, OPEN_END));
+    writeIntervals(intervals);
+    storedUntilMillis = polledUntilMillis;
   }
 
   /**

@@ -50,7 +50,7 @@ final class EventTimeChain implements ChainEnvironment, ChainOutput {
   long deploymentId;
   long maxUsedBytes;
   int maxSectionBytes;
-  int formatLevel = FormatLevel.CURRENT;
+
   final List<Bytes> sections = new ArrayList<>();
   private final LoadedJob job;
   private final ExecutionPlan plan;
@@ -162,7 +162,7 @@ final class EventTimeChain implements ChainEnvironment, ChainOutput {
   private void restoreChain() {
     store =
         new KeyedStore(memory, new SpillFile(disk, "spill-" + sections.size()), sections.size());
-    store.setFormatLevelSource(() -> formatLevel);
+    store.setFormatLevelSource(() -> FormatLevel.CURRENT);
     chain = new OperatorChain(plan, plan.getChainOf(stageName).groupId(), 0, job, this, store);
     sections.forEach(store::restoreSection);
     store.finishReplay();

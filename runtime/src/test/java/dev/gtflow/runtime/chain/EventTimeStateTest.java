@@ -9,20 +9,20 @@ import dev.gtflow.api.Guarantee;
 import dev.gtflow.api.Key;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.api.internal.eventtime.Event;
 import dev.gtflow.api.library.EventWindows;
 import dev.gtflow.api.library.WindowAggregate;
 import dev.gtflow.protocol.admin.EventTimeProgress;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.chain.EventTimeChain.Reading;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Function;
@@ -155,18 +155,29 @@ class EventTimeStateTest {
   }
 
   @Test
-  void writesNoInternalStateBeforeTheClusterIsFinalized() {
-    EventTimeChain task = createTaskWithDelayedEvents(FormatLevel.BASE);
+  void releasesTheHeapOfFormatLevel2InOrder() {
+    EventTimeChain task = new EventTimeChain("sort", LIMIT_BYTES, flow -> flow.sortByTime("sort"));
+    List.of(0, 20, 70).forEach(millis -> task.sendEvent(0, new Reading("a", millis, "")));
+    List<Long> heapMillis = List.of(10L, 50L, 30L);
+    task.store.selectKey(new byte[] {'a'}, 0, 1);
+    for (long index = 0; index < heapMillis.size(); index++) {
+      long millis = heapMillis.get((int) index);
+      task.store
+          .getAccessor("sort/first-events-heap")
+          .adder()
+          .accept(List.of(index, new Event<>(millis, new Reading("a", millis, ""))));
+    }
+    task.store.getAccessor("sort/first-events-heap-size").adder().accept(List.of(List.of(3L)));
+    task.restart();
 
-    assertThat(task.sections)
-        .noneMatch(
-            section ->
-                new String(section.toArray(), StandardCharsets.ISO_8859_1).contains("#internal"));
-    task.formatLevel = FormatLevel.V3;
-    task.sendEvent(0, new Reading("a", 60, ""));
+    task.sendEvent(0, new Reading("a", 40, ""));
+    task.sendMark(0, 35);
+    task.runUntilIdle();
+    task.restart();
     task.sendMark(0, Long.MAX_VALUE);
     task.runUntilIdle();
-    assertThat(task.results).map(Reading::millis).hasSize(103).isSorted();
+
+    assertThat(task.results).map(Reading::millis).containsExactly(0L, 10L, 20L, 30L, 40L, 50L, 70L);
   }
 
   @Test
@@ -231,7 +242,7 @@ class EventTimeStateTest {
 
   @Test
   void deletingAKeyRemovesAllOfItsWaitingRecords() {
-    EventTimeChain task = createTaskWithDelayedEvents(FormatLevel.CURRENT);
+    EventTimeChain task = createTaskWithDelayedEvents();
 
     task.accessState("a", Optional.of(task.accessState("unused", Optional.empty())));
 
@@ -279,7 +290,7 @@ class EventTimeStateTest {
   }
 
   @Test
-  void aShorterHorizonAppliesToIdsFromBeforeTheFinalization() {
+  void aShorterHorizonAppliesToIdsOfFormatLevel2() {
     Function<Duration, EventTimeChain> createTask =
         horizon ->
             new EventTimeChain(
@@ -287,12 +298,25 @@ class EventTimeStateTest {
                 LIMIT_BYTES,
                 flow -> flow.deduplicate("unique", Codecs.STRING, Reading::text, horizon));
     EventTimeChain previous = createTask.apply(Duration.ofMillis(1000));
-    previous.formatLevel = FormatLevel.BASE;
+
     IntStream.range(0, 1000)
         .forEach(index -> previous.sendEvent(0, new Reading("k" + index, 0, "id")));
     previous.sendMark(0, 1);
     previous.runUntilIdle();
-    previous.formatLevel = FormatLevel.V3;
+    // That level stored no horizon.
+    for (int index = 0; index < 1000; index++) {
+      byte[] key = Codecs.STRING.encode("k" + index);
+      previous.store.selectKey(key, 0, key.length);
+      Objects.requireNonNull(
+              previous
+                  .store
+                  .getInternalColumns()
+                  .getAccessors()
+                  .get("unique/horizon#internal-value"))
+          .clearer()
+          .run();
+    }
+    previous.restart();
     previous.runUntilIdle();
     EventTimeChain task = createTask.apply(Duration.ofMillis(10));
 
@@ -383,9 +407,9 @@ class EventTimeStateTest {
         flow -> flow.sortByTime("sort").aggregateWindows("count", SECONDS, COUNTING));
   }
 
-  private static EventTimeChain createTaskWithDelayedEvents(int formatLevel) {
+  private static EventTimeChain createTaskWithDelayedEvents() {
     EventTimeChain task = new EventTimeChain("sort", LIMIT_BYTES, flow -> flow.sortByTime("sort"));
-    task.formatLevel = formatLevel;
+
     IntStream.concat(IntStream.range(0, 100), IntStream.of(0, 50))
         .forEach(millis -> task.sendEvent(0, new Reading("a", millis, "")));
     task.sendMark(0, 1);

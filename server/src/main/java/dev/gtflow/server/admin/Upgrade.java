@@ -325,7 +325,7 @@ final class Upgrade {
             options.allowsMixedVersions(),
             plan.migration(),
             /* checksGrouping= */ false,
-            /* carriesEvents= */ true,
+            /* carriesEvents= */ false,
             options.allowsRegrouping(),
             code.conflicts());
     return new ReconfigurationSteps(context)

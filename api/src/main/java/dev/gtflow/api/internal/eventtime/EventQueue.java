@@ -3,10 +3,12 @@ package dev.gtflow.api.internal.eventtime;
 import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.internal.operator.InternalStates;
 import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.state.ListState;
+import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.RowState;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,13 +28,14 @@ final class EventQueue<T> {
     FIRST_UNSORTED_MILLIS
   }
 
+  private enum HeapField {
+    SIZE
+  }
+
   /** Bounds the events that one step takes from a list. */
   private static final int STEP_BYTES = 1 << 20;
 
   private static final int DECODED_OVERHEAD_BYTES = 32;
-
-  /** Bounds the decoded events of {@link #sortRun}. */
-  private static final int MAX_RUN_LENGTH = 1 << 16;
 
   /** A merge rewrites the sorted list, so a run that is shorter by more than this is kept apart. */
   private static final int MAX_MERGE_RATIO = 16;
@@ -70,24 +73,27 @@ final class EventQueue<T> {
     }
   }
 
-  private final InternalStates states;
   private final Codec<T> codec;
   private final RowState<Field> row;
   private final ListState<Event<T>> sorted;
   private final ListState<Event<T>> unsorted;
   private final SortedRuns<T> runs;
 
-  /** Takes the place of {@link #runs} until the cluster is finalized. */
-  private final StateHeap<Event<T>> heap;
+  /** Format level 2 kept some events in a binary heap, by their index. It is only emptied. */
+  private final MapState<Long, Event<T>> heap;
+
+  private final RowState<HeapField> heapRow;
 
   EventQueue(KeyedContext<?> context, String name, Codec<T> codec) {
     this.codec = codec;
     row = context.getRowState(name + "-bounds", Field.class);
     sorted = context.getListState(name, new EventCodec<>(codec));
     unsorted = context.getListState(name + "-unsorted", new EventCodec<>(codec));
-    heap = new StateHeap<>(context, name + "-heap", new EventCodec<>(codec), this::compareEvents);
-    states = (InternalStates) context;
-    runs = new SortedRuns<>(states, name, new EventCodec<>(codec), this::compareEvents);
+    heapRow = context.getRowState(name + "-heap-size", HeapField.class);
+    heap = context.getMapState(name + "-heap", Codecs.LONG, new EventCodec<>(codec));
+    runs =
+        new SortedRuns<>(
+            (InternalStates) context, name, new EventCodec<>(codec), this::compareEvents);
   }
 
   void addEvent(Event<T> event) {
@@ -98,8 +104,14 @@ final class EventQueue<T> {
     }
   }
 
-  /** Returns the earliest time, or {@link Long#MAX_VALUE} if the queue is empty. */
+  /**
+   * Returns the earliest time, or {@link Long#MAX_VALUE} if the queue is empty. Must precede {@link
+   * #trySortStep}, since it converts the state of format level 2.
+   */
   long getFirstTimeMillis() {
+    if (heapRow.get(HeapField.SIZE) > 0) {
+      convertHeap();
+    }
     return Math.min(getFirstUnsortedMillis(), getFirstSortedMillis());
   }
 
@@ -111,7 +123,7 @@ final class EventQueue<T> {
       times.accept(row.get(Field.LAST_SORTED_MILLIS));
     }
     unsorted.forEach(event -> times.accept(event.timeMillis()));
-    heap.forEach(event -> times.accept(event.timeMillis()));
+    heap.forEach((index, event) -> times.accept(event.timeMillis()));
     return times.getMax();
   }
 
@@ -120,9 +132,7 @@ final class EventQueue<T> {
     if (unsorted.isEmpty() || getFirstUnsortedMillis() > getFirstSortedMillis()) {
       return false;
     }
-    if (!states.mayWriteInternalState()) {
-      sortRun();
-    } else if (!runs.tryMergeRuns(new StepBudget())) {
+    if (!runs.tryMergeRuns(new StepBudget())) {
       List<Entry> run = new ArrayList<>();
       takeEntries(unsorted, run);
       if (unsorted.isEmpty() && sorted.size() <= (long) MAX_MERGE_RATIO * run.size()) {
@@ -156,20 +166,16 @@ final class EventQueue<T> {
   }
 
   long countExposedEvents() {
-    return sorted.size() + unsorted.size() + heap.getSize();
+    return sorted.size() + unsorted.size() + heapRow.get(HeapField.SIZE);
   }
 
   Event<T> removeFirst() {
     Event<T> listed = sorted.peekFirst();
-    Event<T> other = heap.peekFirst();
+
     Event<T> merged = runs.peekFirst();
-    if (merged != null && isBefore(merged, listed) && isBefore(merged, other)) {
+    if (merged != null && (listed == null || compareEvents(merged, listed) < 0)) {
       runs.removeFirst();
       return merged;
-    }
-    if (other != null && isBefore(other, listed)) {
-      heap.removeFirst();
-      return other;
     }
     sorted.removeFirst();
     if (sorted.isEmpty() && unsorted.isEmpty()) {
@@ -178,8 +184,12 @@ final class EventQueue<T> {
     return requireNonNull(listed);
   }
 
-  private boolean isBefore(Event<T> event, @Nullable Event<T> other) {
-    return other == null || compareEvents(event, other) < 0;
+  private void convertHeap() {
+    for (long index = heapRow.get(HeapField.SIZE) - 1; index >= 0; index--) {
+      appendUnsorted(requireNonNull(heap.get(index)));
+    }
+    heap.clear();
+    heapRow.clear();
   }
 
   private void takeEntries(ListState<Event<T>> list, List<Entry> target) {
@@ -189,28 +199,6 @@ final class EventQueue<T> {
       target.add(entry);
       continues = budget.test(entry.event);
     }
-  }
-
-  /** Sorts with only the declared states, which needs memory for all events of the key. */
-  private void sortRun() {
-    List<Entry> run = new ArrayList<>();
-    while (!unsorted.isEmpty() && run.size() < MAX_RUN_LENGTH) {
-      run.add(takeEntry(unsorted));
-    }
-    run.sort(Entry::compareWith);
-    if (sorted.size() > (long) MAX_MERGE_RATIO * run.size()) {
-      run.forEach(entry -> heap.addElement(entry.event));
-      return;
-    }
-    int index = 0;
-    for (long remaining = sorted.size(); remaining > 0; remaining--) {
-      Entry next = takeEntry(sorted);
-      for (; index < run.size() && run.get(index).compareWith(next) < 0; index++) {
-        appendSorted(run.get(index).event);
-      }
-      appendSorted(next.event);
-    }
-    run.subList(index, run.size()).forEach(entry -> appendSorted(entry.event));
   }
 
   private Entry takeEntry(ListState<Event<T>> list) {
@@ -230,9 +218,7 @@ final class EventQueue<T> {
   }
 
   private long getFirstSortedMillis() {
-    return Math.min(
-        getTimeMillis(runs.peekFirst()),
-        Math.min(getTimeMillis(sorted.peekFirst()), getTimeMillis(heap.peekFirst())));
+    return Math.min(getTimeMillis(runs.peekFirst()), getTimeMillis(sorted.peekFirst()));
   }
 
   private int compareEvents(Event<T> first, Event<T> second) {

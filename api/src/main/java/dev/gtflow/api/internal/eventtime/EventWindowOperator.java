@@ -55,8 +55,7 @@ public final class EventWindowOperator<K, T, A, R>
         stage.getMapState(
             "accumulators", Codecs.ofRecord(Window.class), aggregate.accumulatorCodec());
     openWindows = new EventQueue<>(stage, "open-windows", Codecs.LONG);
-    obsoleteEndMillis =
-        ((InternalStates) stage).getInternalValueWithFallback("obsolete-end", Codecs.LONG);
+    obsoleteEndMillis = ((InternalStates) stage).getInternalValue("obsolete-end", Codecs.LONG);
   }
 
   @Override

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
-import dev.gtflow.api.internal.operator.InternalStates;
 import dev.gtflow.api.internal.operator.RestoreHandler;
 import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.api.library.Window;
@@ -35,7 +34,6 @@ public final class OrderedOperators {
     private final MapState<I, Boolean> emittedIds;
     private final ListState<Event<I>> expiries;
     private final MetricCounter droppedCount;
-    private final InternalStates states;
 
     /**
      * The horizon that the times in {@link #expiries} include. An upgrade may set another. It is
@@ -56,8 +54,10 @@ public final class OrderedOperators {
       emittedIds = context.getMapState("emitted-ids", idCodec, Codecs.BOOLEAN);
       expiries = context.getListState("expiries", new EventCodec<>(idCodec));
       droppedCount = context.getRecordCount("dropped");
-      states = ((EventTimeContext<?>) context).getInternalStates();
-      storedHorizon = states.getInternalValue("horizon", Codecs.LONG);
+      storedHorizon =
+          ((EventTimeContext<?>) context)
+              .getInternalStates()
+              .getInternalValue("horizon", Codecs.LONG);
     }
 
     @Override
@@ -96,7 +96,7 @@ public final class OrderedOperators {
 
     @Override
     public boolean needsUpdate(byte[] key) {
-      return states.mayWriteInternalState() && !expiries.isEmpty() && storedHorizon.get() == null;
+      return !expiries.isEmpty() && storedHorizon.get() == null;
     }
 
     /** Stores the horizon of an earlier release's ids before an upgrade can change it. */
@@ -107,7 +107,7 @@ public final class OrderedOperators {
 
     /** An earlier release may have shortened the horizon, so its expiries are limited once. */
     private void recordHorizon() {
-      if (storedHorizon.getOrDefault(-1L) >= 0 || !states.mayWriteInternalState()) {
+      if (storedHorizon.getOrDefault(-1L) >= 0) {
         return;
       }
       storedHorizon.set(getStoredHorizonMillis());

@@ -54,9 +54,7 @@ public final class SortingOperator<K, A, B>
     operator = factory.apply(context);
     waitingCount = stage.getRecordCount("waiting");
     hasObsoleteTimers =
-        context
-            .getInternalStates()
-            .getInternalValueWithFallback("has-obsolete-timers", Codecs.BOOLEAN);
+        context.getInternalStates().getInternalValue("has-obsolete-timers", Codecs.BOOLEAN);
     if (secondCodec == null) {
       first = createInput(0, "first-events", firstCodec, ((OneInputOperator<A>) operator)::process);
       second = null;

@@ -100,10 +100,9 @@ final class IdentifierGaps {
   private final ValueState<List<Range>> recentGaps;
 
   IdentifierGaps(InternalStates states) {
-    history = states.getInternalValueWithFallback("gaps", Codecs.ofRecord(History.class));
+    history = states.getInternalValue("gaps", Codecs.ofRecord(History.class));
     recentGaps =
-        states.getInternalValueWithFallback(
-            "recent-gaps", Codecs.ofList(Codecs.ofRecord(Range.class)));
+        states.getInternalValue("recent-gaps", Codecs.ofList(Codecs.ofRecord(Range.class)));
   }
 
   /** Records that the identifiers from {@code first} to before {@code end} have not arrived. */

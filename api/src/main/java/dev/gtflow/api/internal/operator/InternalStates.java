@@ -6,17 +6,11 @@ import dev.gtflow.api.state.ValueState;
 
 /**
  * Keyed state of built-in operators that the job's graph does not list, and that checkpoints name
- * only once it is used. A release can thus add it and still be rolled back. Every context that an
- * operator factory gets from the runtime implements this.
+ * only once it is used. A release can thus add it to deployed jobs. Every context that an operator
+ * factory gets from the runtime implements this.
  */
 public interface InternalStates {
-  /** Returns whether such state may be written, which needs a finalized cluster. */
-  boolean mayWriteInternalState();
-
   <T> ValueState<T> getInternalValue(String name, Codec<T> codec);
-
-  /** Returns a value that may always be set. It is transient until the cluster is finalized. */
-  <T> ValueState<T> getInternalValueWithFallback(String name, Codec<T> codec);
 
   <T> ListState<T> getInternalList(String name, Codec<T> elementCodec);
 

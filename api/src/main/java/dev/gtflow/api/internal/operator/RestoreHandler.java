@@ -2,7 +2,7 @@ package dev.gtflow.api.internal.operator;
 
 /**
  * A built-in operator that adapts restored keys to parameters that an upgrade may have changed. The
- * runtime visits all keys after a restore, and again once {@link InternalStates} are writable.
+ * runtime visits all keys after a restore.
  */
 public interface RestoreHandler {
   /** Returns false if no key need be visited. */

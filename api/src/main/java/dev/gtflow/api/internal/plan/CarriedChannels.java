@@ -15,8 +15,7 @@ public final class CarriedChannels {
   /** Returns the {@link JobGraph#getStableChannelName stable names} of those channels. */
   public static Set<String> listNames(ExecutionPlan oldPlan, Reconfiguration change) {
     boolean keepsPartitions = hasSameCounts(oldPlan, change.plan());
-    boolean carriesEvents =
-        change.upgrade().filter(Reconfiguration.Upgrade::carriesEvents).isPresent();
+    boolean carriesEvents = change.upgrade().isPresent();
     Set<String> names = listMovable(oldPlan, keepsPartitions, carriesEvents);
     names.retainAll(listMovable(change.plan(), keepsPartitions, carriesEvents));
     return names;

@@ -30,7 +30,7 @@ public record Reconfiguration(
    *
    * @param allowsMixedVersions whether the new code may get channel records that cannot drain
    * @param checksGrouping stored by format level 3, and unused
-   * @param carriesEvents whether new tasks take the waiting records of complete channels too
+   * @param carriesEvents likewise
    * @param allowsRegrouping whether the operator has declared that keys may change
    * @param conflicts the state on which the new tasks refuse the upgrade
    */
