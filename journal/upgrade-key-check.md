@@ -18,6 +18,7 @@ A second upgrade resized open `Windows.ofTumbling` windows from 60 to 40 minutes
 | Windows | `Stage.windows` holds the definition. The old graph comes from the deployed jar, so jobs of format level 3 are checked too |
 
 A key has changed for a record if one key disappears and another becomes more frequent. A changed filter does only one of those.
+The first version reported the simulation's job, which draws accounts at random, as changed. After a difference, the old version is now compared with itself, and random keys count as undecided.
 
 ## Stages that no sample reaches
 

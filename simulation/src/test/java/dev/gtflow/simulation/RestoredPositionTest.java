@@ -13,6 +13,7 @@ import dev.gtflow.client.producer.ProducerIds;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.ClusterClock;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.Simulator;
@@ -42,7 +43,7 @@ class RestoredPositionTest {
   @Test
   void refusesATimeCursorAfterTheCut() {
     job.sendLines(List.of("lost"));
-    simulator.runFor(Duration.ofSeconds(1));
+    simulator.runFor(Duration.ofMillis(ClusterClock.MAX_CLOCK_ERROR_MILLIS + 1000));
     Cursor cursor = job.findCursor(simulator.getWallClockMillis());
     replaceJob();
     job.sendLines(List.of("first", "second"));

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Finds the stages to whose records an upgrade may give other keys or windows. */
@@ -26,6 +27,9 @@ public final class GroupingCheck {
 
   /** The job's definition holds the conflicts, and has a limit of size. */
   private static final int MAX_KEYS_PER_STAGE = 8;
+
+  /** A random choice between two keys survives this many repeats once in 65,536 checks. */
+  private static final int MAX_REPEAT_COUNT = 16;
 
   private static final int MAX_TEXT_LENGTH = 256;
 
@@ -66,12 +70,23 @@ public final class GroupingCheck {
     KeyComparison keys = new KeyComparison(oldJob, newJob, rules, change, timeMillis, hasTime);
     // The statement is also the remedy for operators that must not run outside their tasks.
     keys.traceSamples(samplesBySource, /* runsOperators= */ !areKeysUnchanged);
+    Supplier<KeyComparison> repeat =
+        () -> {
+          KeyComparison repeated =
+              new KeyComparison(oldJob, oldJob, MigrationRules.NONE, change, timeMillis, hasTime);
+          repeated.traceSamples(samplesBySource, /* runsOperators= */ true);
+          return repeated;
+        };
     List<StateConflict> conflicts = new ArrayList<>();
     stagesByOldName.forEach(
         (oldName, stage) -> {
           findWindowConflict(oldJob.graph().getStage(oldName), stage).ifPresent(conflicts::add);
           if (areKeysUnchanged) {
             conflicts.addAll(listChangedKeys(stage, keys));
+          } else if (hasRandomKeys(oldName, keys.listChanges(stage.name()).size(), repeat)) {
+            conflicts.add(
+                createUndecidedConflict(
+                    stage, "the deployed code gives a record another key in each run"));
           } else {
             findKeyConflict(stage, keys).ifPresent(conflicts::add);
           }
@@ -98,6 +113,15 @@ public final class GroupingCheck {
           }
         });
     return conflicts;
+  }
+
+  /** Returns whether the old version also differs from itself. Few changes need more repeats. */
+  private static boolean hasRandomKeys(
+      String oldName, int changeCount, Supplier<KeyComparison> repeat) {
+    return changeCount > 0
+        && Stream.generate(repeat)
+            .limit(1 + MAX_REPEAT_COUNT / changeCount)
+            .anyMatch(keys -> !keys.listChanges(oldName).isEmpty());
   }
 
   private static Optional<StateConflict> findWindowConflict(Stage oldStage, Stage stage) {
