@@ -6,18 +6,28 @@ import com.github.davidmoten.aws.lw.client.Credentials;
 import com.github.davidmoten.aws.lw.client.HttpMethod;
 import com.github.davidmoten.aws.lw.client.MaxAttemptsExceededException;
 import com.github.davidmoten.aws.lw.client.Request;
-import com.github.davidmoten.aws.lw.client.ServiceException;
+import com.github.davidmoten.aws.lw.client.ResponseInputStream;
 import com.github.davidmoten.aws.lw.client.xml.XmlElement;
+import com.github.davidmoten.aws.lw.client.xml.XmlParseException;
 import dev.gtflow.client.backup.ObjectStore;
+import dev.gtflow.protocol.net.Backoff;
 import dev.gtflow.protocol.wire.Bytes;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -25,10 +35,25 @@ import java.util.stream.Stream;
 final class S3Store implements ObjectStore {
   static final String SCHEME = "s3://";
 
-  /** With doubling delays from 0.1 s, these span about 13 s. */
+  /** For failed connections. With doubling delays from 0.1 s, these span about 13 s. */
   private static final int MAX_ATTEMPT_COUNT = 8;
 
   private static final int READ_TIMEOUT_SECONDS = 60;
+
+  /** A store that answers is asked again for this long, which is half of a transfer's timeout. */
+  private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(5);
+
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(10);
+  private static final Set<Integer> TRANSIENT_STATUS_CODES = Set.of(408, 429, 500, 502, 503, 504);
+
+  /** S3 sends these with status 400 or 409. The last two follow a damaged or interrupted upload. */
+  private static final Pattern TRANSIENT_ERROR =
+      Pattern.compile("<Code>(RequestTimeout|OperationAborted|BadDigest|IncompleteBody)</Code>");
+
+  /** Fails with an {@link XmlParseException} if the body is incomplete. */
+  private interface BodyParser<T> {
+    T parseBody(byte[] body);
+  }
 
   private final String location;
   private final String bucket;
@@ -52,13 +77,19 @@ final class S3Store implements ObjectStore {
 
   @Override
   public void putObject(String directory, String name, Bytes content) throws IOException {
+    byte[] body = content.toArray();
+    // A bucket with a default retention of Object Lock refuses an upload without a checksum.
     sendRequest(
-        createRequest(directory, name).method(HttpMethod.PUT).requestBody(content.toArray()));
+        createRequest(directory, name)
+            .method(HttpMethod.PUT)
+            .header("Content-MD5", computeMd5(body))
+            .requestBody(body),
+        response -> response);
   }
 
   @Override
   public Bytes getObject(String directory, String name) throws IOException {
-    return Bytes.wrap(sendRequest(createRequest(directory, name)));
+    return sendRequest(createRequest(directory, name), Bytes::wrap);
   }
 
   @Override
@@ -69,7 +100,8 @@ final class S3Store implements ObjectStore {
     do {
       Request request = client.path(bucket).query("list-type", "2").query("prefix", keyPrefix);
       token.ifPresent(value -> request.query("continuation-token", value));
-      XmlElement page = XmlElement.parse(new String(sendRequest(request), StandardCharsets.UTF_8));
+      XmlElement page =
+          sendRequest(request, body -> XmlElement.parse(new String(body, StandardCharsets.UTF_8)));
       for (XmlElement object : page.childrenWithName("Contents")) {
         sizes.put(
             object.content("Key").substring(keyPrefix.length()),
@@ -85,7 +117,7 @@ final class S3Store implements ObjectStore {
 
   @Override
   public void deleteObject(String directory, String name) throws IOException {
-    sendRequest(createRequest(directory, name).method(HttpMethod.DELETE));
+    sendRequest(createRequest(directory, name).method(HttpMethod.DELETE), response -> response);
   }
 
   @Override
@@ -123,7 +155,7 @@ final class S3Store implements ObjectStore {
         .httpClient(new S3Transport())
         .readTimeout(READ_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .retryMaxAttempts(MAX_ATTEMPT_COUNT)
-        .retryStatusCodes(408, 429, 500, 502, 503, 504)
+        .retryStatusCodes(List.of())
         .build();
   }
 
@@ -131,13 +163,53 @@ final class S3Store implements ObjectStore {
     return client.path(bucket, prefix + directory, name);
   }
 
-  private byte[] sendRequest(Request request) throws IOException {
+  /** Repeats {@code request} after a transient error, or a listing that is not valid XML. */
+  private <T> T sendRequest(Request request, BodyParser<T> parser) throws IOException {
+    long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+    Backoff backoff = new Backoff(Duration.ofMillis(100), MAX_RETRY_DELAY);
+    while (true) {
+      String failure;
+      // The client's other methods drop a body that has no length and ends with its connection.
+      try (ResponseInputStream response = request.responseInputStream()) {
+        byte[] body = response.readAllBytes();
+        if (response.statusCode() / 100 == 2) {
+          return parser.parseBody(body);
+        }
+        failure =
+            "status %d, %s"
+                .formatted(response.statusCode(), new String(body, StandardCharsets.UTF_8));
+        if (!TRANSIENT_STATUS_CODES.contains(response.statusCode())
+            && !TRANSIENT_ERROR.matcher(failure).find()) {
+          throw new IOException(location + " refused a request: " + failure);
+        }
+      } catch (XmlParseException e) {
+        failure = "its listing is not valid XML: " + e.getMessage();
+      } catch (MaxAttemptsExceededException | UncheckedIOException e) {
+        throw new IOException("cannot reach " + location + ": " + e.getCause(), e);
+      }
+      if (System.nanoTime() > deadlineNanos) {
+        throw new IOException(
+            "%s failed a request for %d minutes: %s"
+                .formatted(location, RETRY_TIMEOUT.toMinutes(), failure));
+      }
+      sleepWithJitter(backoff.takeDelayNanos());
+    }
+  }
+
+  private static void sleepWithJitter(long maxNanos) throws InterruptedIOException {
     try {
-      return request.responseAsBytes();
-    } catch (ServiceException e) {
-      throw new IOException(location + " refused a request: " + e.getMessage(), e);
-    } catch (MaxAttemptsExceededException | UncheckedIOException e) {
-      throw new IOException("cannot reach " + location + ": " + e.getCause(), e);
+      TimeUnit.NANOSECONDS.sleep(ThreadLocalRandom.current().nextLong(maxNanos / 2, maxNanos));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the request was interrupted");
+    }
+  }
+
+  private static String computeMd5(byte[] content) {
+    try {
+      return Base64.getEncoder().encodeToString(MessageDigest.getInstance("MD5").digest(content));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("this JDK has no MD5", e);
     }
   }
 
