@@ -40,7 +40,7 @@ public final class JobClassLoader extends URLClassLoader {
   private @Nullable LoadedJob job;
 
   private JobClassLoader(VerifiedJar jar) {
-    super("job", new URL[0], getPlatformClassLoader());
+    super("job", new URL[0], new SharedClassLoader());
     this.jar = jar;
   }
 
@@ -84,13 +84,6 @@ public final class JobClassLoader extends URLClassLoader {
   }
 
   @Override
-  protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-    return SHARED_PACKAGES.stream().anyMatch(name::startsWith)
-        ? JobClassLoader.class.getClassLoader().loadClass(name)
-        : super.loadClass(name, resolve);
-  }
-
-  @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
     ZipArchiveEntry entry =
         jar.findEntry(name.replace('.', '/') + ".class")
@@ -108,6 +101,40 @@ public final class JobClassLoader extends URLClassLoader {
     String name = className.substring(0, Math.max(0, className.lastIndexOf('.')));
     if (!name.isEmpty() && getDefinedPackage(name) == null) {
       definePackage(name, jar.getManifest(), null);
+    }
+  }
+
+  /**
+   * Finds only the JDK's classes and the shared packages. Its parent serves {@link
+   * java.util.ServiceLoader}, which looks for a module's providers along the chain of parents: JDK
+   * 17 defines {@code jdk.random} to the application's loader.
+   */
+  private static final class SharedClassLoader extends ClassLoader {
+    static {
+      registerAsParallelCapable();
+    }
+
+    SharedClassLoader() {
+      super("shared", getSystemClassLoader());
+    }
+
+    @Override
+    protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+      ClassLoader loader =
+          SHARED_PACKAGES.stream().anyMatch(name::startsWith)
+              ? JobClassLoader.class.getClassLoader()
+              : getPlatformClassLoader();
+      return loader.loadClass(name);
+    }
+
+    @Override
+    public @Nullable URL getResource(String name) {
+      return getPlatformClassLoader().getResource(name);
+    }
+
+    @Override
+    public Enumeration<URL> getResources(String name) throws IOException {
+      return getPlatformClassLoader().getResources(name);
     }
   }
 

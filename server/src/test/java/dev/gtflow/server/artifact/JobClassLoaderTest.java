@@ -23,6 +23,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -48,6 +50,15 @@ class JobClassLoaderTest {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+    }
+  }
+
+  /** Names its sink after the number of the JDK's random generators that it finds. */
+  public static final class RandomJob implements Job {
+    @Override
+    public void define(Pipeline pipeline, JobParameters parameters) {
+      long count = ServiceLoader.load(RandomGenerator.class).stream().count();
+      pipeline.readLines("in").writeTo("found-" + count, Guarantee.unordered().exactlyOnce());
     }
   }
 
@@ -79,6 +90,15 @@ class JobClassLoaderTest {
         throw new IllegalStateException(e);
       }
     }
+  }
+
+  @Test
+  void aJobFindsEveryServiceProviderOfTheJdk() throws IOException {
+    long count = ServiceLoader.load(RandomGenerator.class).stream().count();
+    Bytes jar = Bytes.wrap(createJar(RandomJob.class, "other", 0));
+
+    assertThat(JobClassLoader.loadJob(jar, Map.of()).graph().findStage("found-" + count))
+        .isPresent();
   }
 
   @ParameterizedTest
