@@ -5,27 +5,49 @@ import dev.gtflow.protocol.env.DiskFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The operations of a {@link Disk} on a directory that change nothing. */
 abstract class DirectoryDisk implements Disk {
+  /** The reason of EMFILE and ENFILE, for which Java has no exception class. */
+  private static final String NO_DESCRIPTOR_REASON = "Too many open files";
+
+  private static final long DESCRIPTOR_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
+  private static final long DESCRIPTOR_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   final Path root;
 
   DirectoryDisk(Path directory) {
     root = directory.toAbsolutePath();
   }
 
+  /** Waits for a free file descriptor, since callers take a failure for a fault of the disk. */
   @Override
   public DiskFile openExisting(String path) throws IOException {
     Path file = root.resolve(path);
-    return new OpenFile(file, FileChannel.open(file, StandardOpenOption.READ));
+    long deadlineNanos = System.nanoTime() + DESCRIPTOR_TIMEOUT_NANOS;
+    while (true) {
+      try {
+        return new OpenFile(file, FileChannel.open(file, StandardOpenOption.READ));
+      } catch (FileSystemException e) {
+        if (!String.valueOf(e.getReason()).startsWith(NO_DESCRIPTOR_REASON)
+            || System.nanoTime() > deadlineNanos
+            || Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
+        LockSupport.parkNanos(DESCRIPTOR_RETRY_NANOS);
+      }
+    }
   }
 
   @Override

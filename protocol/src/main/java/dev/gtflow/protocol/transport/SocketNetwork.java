@@ -94,7 +94,7 @@ public final class SocketNetwork implements Network {
               : new TlsAcceptor(settings.tls().createServerContext(ClientAuth.OPTIONAL))
                   ::addHandlers;
       Sockets.bind(
-          Sockets.createServerBootstrap(socketLoop, socketLoop)
+          Sockets.createServerBootstrap(socketLoop, socketLoop, AcceptLimiter.createForNodes())
               .childHandler(createInitializer(null, tlsInstaller)),
           settings.bindAddress());
     }

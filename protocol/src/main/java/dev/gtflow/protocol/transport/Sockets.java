@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
@@ -78,13 +79,19 @@ public final class Sockets {
 
   /** Returns a bootstrap for a listening socket that can reuse a killed process's port. */
   public static ServerBootstrap createServerBootstrap(
-      EventLoopGroup acceptLoop, EventLoopGroup connectionLoop) {
+      EventLoopGroup acceptLoop, EventLoopGroup connectionLoop, AcceptLimiter limiter) {
     ServerBootstrap bootstrap =
         new ServerBootstrap()
             .group(acceptLoop, connectionLoop)
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
-            .handler(new LoopbackPacing())
+            .handler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel listener) {
+                    listener.pipeline().addLast(new LoopbackPacing(), limiter);
+                  }
+                })
             .option(ChannelOption.SO_REUSEADDR, true);
     return Epoll.isAvailable()
         ? bootstrap.option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptBatchAllocator())

@@ -27,7 +27,7 @@ class CoalescingIoHandlerTest {
     Semaphore reads = new Semaphore(0);
     try (Socket socket = new Socket()) {
       Channel server =
-          Sockets.createServerBootstrap(loop, loop)
+          Sockets.createServerBootstrap(loop, loop, AcceptLimiter.createForNodes())
               .childHandler(
                   new SimpleChannelInboundHandler<ByteBuf>() {
                     @Override
@@ -65,7 +65,7 @@ class CoalescingIoHandlerTest {
     try {
       CountDownLatch unaccepted = new CountDownLatch(CONNECTION_COUNT);
       Channel server =
-          Sockets.createServerBootstrap(loop, loop)
+          Sockets.createServerBootstrap(loop, loop, AcceptLimiter.createForNodes())
               .childHandler(
                   new ChannelInitializer<>() {
                     @Override

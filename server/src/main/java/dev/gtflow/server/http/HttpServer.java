@@ -5,6 +5,7 @@ import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.transport.AcceptLimiter;
 import dev.gtflow.protocol.transport.Sockets;
 import dev.gtflow.protocol.transport.TlsAcceptor;
 import io.netty.bootstrap.ServerBootstrap;
@@ -75,7 +76,8 @@ public final class HttpServer implements AutoCloseable {
    */
   public int bind(Peer address, EventLoopGroup acceptLoop) throws IOException {
     ServerBootstrap bootstrap =
-        Sockets.createServerBootstrap(acceptLoop, group).childHandler(new ConnectionInitializer());
+        Sockets.createServerBootstrap(acceptLoop, group, AcceptLimiter.createForHttp())
+            .childHandler(new ConnectionInitializer());
     listener = Sockets.bind(bootstrap, address);
     return ((InetSocketAddress) listener.localAddress()).getPort();
   }
