@@ -15,6 +15,9 @@ public interface LogService {
    */
   CompletableFuture<Log> open(LogId log, long epoch, Runnable onFenced);
 
+  /** Unlike the other methods, any thread may call this one. */
+  RangeReader getRangeReader();
+
   /** Returns whether any owner has finished opening the log. */
   boolean exists(LogId log);
 

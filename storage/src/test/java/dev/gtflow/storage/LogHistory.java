@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -130,6 +131,58 @@ final class LogHistory {
 
     void readAllEntries() {
       runOperation(open -> readEntries(open, open.getFirstIndex(), releasedEndIndex));
+      if (id.kind() == LogId.Kind.STATE) {
+        runOperation(this::readRanges);
+      }
+    }
+
+    /** Like a reader of pages, it repeats a read as a verified one if the bytes are wrong. */
+    private CompletableFuture<Void> readRanges(Log open) {
+      List<CompletableFuture<Void>> reads = new ArrayList<>();
+      releasedEntries
+          .subMap(Math.min(open.getFirstIndex(), releasedEndIndex), releasedEndIndex)
+          .forEach(
+              (index, entry) -> {
+                if (!entry.isEmpty() && random.nextBoolean()) {
+                  int offset = random.nextInt(entry.length());
+                  int length = 1 + random.nextInt(entry.length() - offset);
+                  CompletableFuture<Void> done = new CompletableFuture<>();
+                  readRange(
+                      open,
+                      new EntryRange(id, index, entry.length(), offset, length),
+                      entry.slice(offset, length),
+                      false,
+                      done);
+                  reads.add(done);
+                }
+              });
+      return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
+    }
+
+    private void readRange(
+        Log open,
+        EntryRange range,
+        Bytes expected,
+        boolean isVerified,
+        CompletableFuture<Void> done) {
+      Consumer<Bytes> checkResult =
+          result -> {
+            if (!isVerified && !result.equals(expected)) {
+              readRange(open, range, expected, true, done);
+            } else {
+              checkCondition(result.equals(expected), "epoch " + epoch + " misread " + range);
+              done.complete(null);
+            }
+          };
+      server
+          .getStorage()
+          .getLogService()
+          .getRangeReader()
+          .readRanges(
+              List.of(range),
+              isVerified,
+              () -> log == null || (range.index() < open.getFirstIndex() && done.complete(null)),
+              results -> process.getMainLoop().execute(() -> checkResult.accept(results.get(0))));
     }
 
     private void handleOpen(Log opened) {

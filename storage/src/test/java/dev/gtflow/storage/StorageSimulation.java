@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * One seeded run: owners use two logs under network, process and disk faults. Then a random bare
+ * One seeded run: owners use three logs under network, process and disk faults. Then a random bare
  * majority must restore every released entry and continue, and do so again after a repair.
  */
 public final class StorageSimulation {
@@ -65,7 +65,8 @@ public final class StorageSimulation {
     servers = cluster.servers;
     tolerance = (servers.size() - 1) / 2;
     for (LogId.Kind kind : LogId.Kind.values()) {
-      LogId.Kind usedKind = random.nextBoolean() ? kind : LogId.Kind.CHECKPOINT;
+      LogId.Kind usedKind =
+          kind == LogId.Kind.STATE || random.nextBoolean() ? kind : LogId.Kind.CHECKPOINT;
       logs.add(
           new LogHistory(cluster, new LogId(new TaskId(1, 0, logs.size()), usedKind), violations));
     }

@@ -10,10 +10,12 @@ import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Route;
 import dev.gtflow.protocol.rpc.Messenger;
+import dev.gtflow.runtime.run.RunServices;
 import dev.gtflow.storage.LogService;
 
 /**
- * What the tasks of one node use. All but the environment, metrics and clock are main loop only.
+ * What the tasks of one node use. All but the environment, metrics, clock and runs are main loop
+ * only.
  */
 public record NodeServices(
     Environment environment,
@@ -23,7 +25,11 @@ public record NodeServices(
     LogService logService,
     Metrics metrics,
     ClusterClock clock,
-    ChannelMemory channelMemory) {
+    ChannelMemory channelMemory,
+    RunServices runs) {
+  /** The indexes and filters of runs may take this fraction of the heap. */
+  private static final int PAGE_CACHE_DIVISOR = 12;
+
   public NodeServices(
       Environment environment,
       Messenger messenger,
@@ -40,7 +46,11 @@ public record NodeServices(
         logService,
         metrics,
         clock,
-        new ChannelMemory(environment.getMemoryBudget(), cluster));
+        new ChannelMemory(environment.getMemoryBudget(), cluster),
+        new RunServices(
+            environment,
+            logService.getRangeReader(),
+            Runtime.getRuntime().maxMemory() / PAGE_CACHE_DIVISOR));
   }
 
   public EventLoop getMainLoop() {

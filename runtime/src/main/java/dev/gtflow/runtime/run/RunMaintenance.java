@@ -92,6 +92,10 @@ final class RunMaintenance {
     return new RunInventory(context.task(), reader.getReferences());
   }
 
+  boolean fitsInline() {
+    return policy.fitsInline(getInventory(), !pendingFlushes.isEmpty());
+  }
+
   long getMergedBytes() {
     return mergedBytes;
   }
@@ -134,7 +138,7 @@ final class RunMaintenance {
       timer = context.loop().schedule(REVIEW_NANOS, this::startDueWork);
     }
     long nowNanos = context.loop().nowNanos();
-    if (policy.fitsInline(inventory)) {
+    if (fitsInline()) {
       if (!isStoring && mergeState == MergeState.IDLE) {
         policy
             .planInlineMerge(inventory, !pendingFlushes.isEmpty(), expiryTimes, nowNanos)
@@ -144,10 +148,8 @@ final class RunMaintenance {
     }
     List<Run> unstored =
         RunReference.listRuns(inventory.references()).stream().filter(Run::isInMemory).toList();
-    // An inline merge may grow a run slightly beyond the limit, which alone is no reason for a log.
-    if (!isStoring
-        && !unstored.isEmpty()
-        && inventory.references().size() + pendingFlushes.size() > 1) {
+
+    if (!isStoring && !unstored.isEmpty()) {
       storeRun(unstored.get(unstored.size() - 1));
     }
     if (mergeState == MergeState.IDLE

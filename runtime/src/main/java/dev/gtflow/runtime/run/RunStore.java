@@ -137,7 +137,7 @@ public final class RunStore {
    */
   public boolean hasStoredRuns() {
     RunInventory inventory = maintenance.getInventory();
-    return !inventory.listLogged().isEmpty() || !policy.fitsInline(inventory);
+    return !inventory.listLogged().isEmpty() || !maintenance.fitsInline();
   }
 
   public boolean hasInheritedRuns() {

@@ -4,9 +4,12 @@ import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.storage.EntryRange;
 import dev.gtflow.storage.Log;
 import dev.gtflow.storage.LogService;
+import dev.gtflow.storage.RangeReader;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -72,6 +75,20 @@ public final class MemoryLogStore {
       }
 
       @Override
+      public RangeReader getRangeReader() {
+        return (ranges, isVerified, isCancelled, callback) ->
+            loop.schedule(
+                LATENCY_NANOS,
+                () -> {
+                  List<Bytes> results =
+                      ranges.stream().flatMap(range -> findRange(range).stream()).toList();
+                  if (results.size() == ranges.size()) {
+                    callback.accept(results);
+                  }
+                });
+      }
+
+      @Override
       public boolean exists(LogId id) {
         return logs.containsKey(id);
       }
@@ -86,6 +103,17 @@ public final class MemoryLogStore {
         return Optional.empty();
       }
     };
+  }
+
+  /** Returns the entries of a log that are durable and not trimmed, by index. */
+  public NavigableMap<Long, Bytes> getEntries(LogId id) {
+    return Collections.unmodifiableNavigableMap(logs.getOrDefault(id, new Content()).entries);
+  }
+
+  private Optional<Bytes> findRange(EntryRange range) {
+    return Optional.ofNullable(logs.get(range.log()))
+        .map(content -> content.entries.get(range.index()))
+        .map(entry -> entry.slice(range.offset(), range.length()));
   }
 
   private final class OpenLog implements Log {

@@ -7,6 +7,7 @@ import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.storage.Log;
 import dev.gtflow.storage.LogService;
+import dev.gtflow.storage.RangeReader;
 import dev.gtflow.storage.log.StripedLogService;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -36,6 +37,11 @@ public final class CopyableLogs implements LogService {
   @Override
   public CompletableFuture<Log> open(LogId id, long epoch, Runnable onFenced) {
     return openAt(id, epoch, 0, onFenced);
+  }
+
+  @Override
+  public RangeReader getRangeReader() {
+    return service.getRangeReader();
   }
 
   @Override

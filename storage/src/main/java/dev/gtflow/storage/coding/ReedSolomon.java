@@ -124,12 +124,14 @@ public final class ReedSolomon {
     return lastInverse.matrix();
   }
 
-  private int computePartCount() {
+  /** Returns the number of parts of an entry, which are the first shards. */
+  public int computePartCount() {
     int shardsPerRow = (shardCount + MAX_ROW_COUNT - 1) / MAX_ROW_COUNT;
     return (dataShardCount + shardsPerRow - 1) / shardsPerRow;
   }
 
-  private int computeShardLength(int entryLength) {
+  /** Returns the length of a part, with its padding. */
+  public int computeShardLength(int entryLength) {
     int stripeBytes = computePartCount() * Long.BYTES;
     return (entryLength + stripeBytes - 1) / stripeBytes * Long.BYTES;
   }

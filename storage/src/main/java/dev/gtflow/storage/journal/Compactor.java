@@ -183,7 +183,8 @@ final class Compactor {
   }
 
   private boolean isEvictable(ShardHeader header) {
-    return header.index() < index.getMarks(header.segment().log()).durableIndex()
+    return !header.isPlaceholder()
+        && header.index() < index.getMarks(header.segment().log()).durableIndex()
         && !index.getUnreadableShards().containsShard(header.segment(), header.index());
   }
 }

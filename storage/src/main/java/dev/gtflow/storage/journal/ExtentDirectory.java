@@ -204,7 +204,7 @@ record ExtentDirectory(Disk disk, String path) {
     return path + "/" + group.getName();
   }
 
-  private ExtentFile openExtent(SegmentId segment, long index) throws IOException {
+  ExtentFile openExtent(SegmentId segment, long index) throws IOException {
     return new ExtentFile(disk.openExisting(getFilePath(segment, index)), segment);
   }
 }

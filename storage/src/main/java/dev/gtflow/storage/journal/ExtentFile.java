@@ -98,6 +98,17 @@ final class ExtentFile implements Closeable {
         : Optional.empty();
   }
 
+  /** Returns bytes of a shard, unverified. Several threads may call it once the table is loaded. */
+  Optional<Shard> readRange(ShardRange range) throws IOException {
+    Slot slot = findSlot(range.index());
+    if (slot == null) {
+      return Optional.empty();
+    }
+    int length = Math.min(range.length(), slot.length() - range.offset());
+    Bytes data = length <= 0 ? Bytes.EMPTY : file.readBytes(slot.offset() + range.offset(), length);
+    return Optional.of(new Shard(slot.shardIndex(), slot.entryLength(), data));
+  }
+
   /** Stores shards of this extent durably, and returns the growth of the file in bytes. */
   long writeShards(NavigableMap<Long, Shard> shards) throws IOException {
     long previousSize = file.getSize();

@@ -17,11 +17,12 @@ import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A journal's old and repaired shards. Their index is on disk, so memory and start-up time grow
- * only by one directory name for each {@link ExtentGroup}. Main loop only.
+ * A journal's old and repaired shards, and those of state logs. Their index is on disk, so memory
+ * and start-up time grow only by one directory name for each {@link ExtentGroup}. Main loop only.
  *
- * <p>Extents hold only entries below the journal's durable index, about which recovery never asks.
- * Losing an extent therefore loses shards, but no seal and no proof of absence.
+ * <p>Recovery asks only about entries from the durable index on, which the journal holds or, for a
+ * state log, has placeholders of. Losing an extent therefore loses shards, but no seal and no proof
+ * of absence.
  */
 final class ExtentStore {
   private static final long COLLECTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -112,7 +113,8 @@ final class ExtentStore {
         failure -> {
           pendingWrites.remove(write);
           writeFailure =
-              Optional.of("cannot store repaired or old shards: " + failure.getMessage());
+              Optional.of(
+                  "cannot store repaired shards, old ones or state: " + failure.getMessage());
           writeFailureNanos = diskLoop.mainLoop().nowNanos();
           callback.accept(false);
         });

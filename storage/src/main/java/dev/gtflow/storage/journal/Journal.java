@@ -47,6 +47,7 @@ public final class Journal {
   private final DiskLoop historyLoop;
   private final GroupCommitter committer;
   private final ExtentStore extents;
+  private final ExtentAppender extentAppender;
   private final ShardReader batchReader;
   private final ShardReader historyReader;
   private final Compactor compactor;
@@ -74,6 +75,8 @@ public final class Journal {
     extents =
         new ExtentStore(
             historyLoop, directory.getExtents(), startup.getExtentGroups(), this::getNeededRange);
+    extentAppender =
+        new ExtentAppender(extents, environment.getMemoryBudget().createShare(), settings, metrics);
     // Files are recycled on the batch loop, so a read there finds every shard that was live.
     batchReader =
         new ShardReader(batchLoop, directory, index, this::getNeededRange, this::handleCorruption);
@@ -317,6 +320,43 @@ public final class Journal {
     committer.awaitCommit(() -> callback.accept(isStoredOrDeleted(segment, entryIndex)));
   }
 
+  /** Returns whether {@link #appendToExtent} is at its bound, so that requests must be dropped. */
+  public boolean isExtentQueueFull() {
+    return extentAppender.isOverloaded();
+  }
+
+  /**
+   * Writes a new shard of a state log, and reports whether it became durable. It counts as stored
+   * only after {@link #writePlaceholder}.
+   */
+  public void appendToExtent(
+      SegmentId segment,
+      long entryIndex,
+      Shard shard,
+      boolean mayUseReserve,
+      Consumer<Boolean> callback) {
+    if (isStoredOrDeleted(segment, entryIndex)) {
+      callback.accept(true);
+    } else {
+      extentAppender.appendShard(segment, entryIndex, shard, mayUseReserve, callback);
+    }
+  }
+
+  /**
+   * Like {@link #writeShard}, for a shard that is in its extent. The journal gets an empty shard in
+   * its place, from which recovery learns of it, until the entry is known to be durable.
+   */
+  public void writePlaceholder(
+      SegmentId segment, long entryIndex, Shard shard, LogMarks marks, Consumer<Boolean> callback) {
+    writeShard(
+        segment,
+        entryIndex,
+        new Shard(shard.shardIndex(), shard.entryLength(), Bytes.EMPTY),
+        marks,
+        isStored ->
+            callback.accept(isStored || entryIndex < index.getMarks(segment.log()).durableIndex()));
+  }
+
   /**
    * Returns the entries that one call of {@link #restoreShards} can store together with {@code
    * index}.
@@ -374,6 +414,7 @@ public final class Journal {
         ShardIndex.takeShards(
             index
                 .streamShards(segment, tail)
+                .filter(shard -> !shard.header().isPlaceholder())
                 .takeWhile(shard -> shard.header().length() <= maxBytes)
                 .iterator(),
             maxBytes);
@@ -405,6 +446,7 @@ public final class Journal {
     index
         .streamShards(segment, range)
         .map(StoredShard::header)
+        .filter(header -> !header.isPlaceholder())
         .forEach(
             header ->
                 (header.shardIndex() == shardIndex ? indexes : otherShards)
@@ -428,7 +470,9 @@ public final class Journal {
         shards ->
             result.complete(
                 shards.takeWhile(Optional::isPresent).map(Optional::orElseThrow).toList());
-    if (index.findShard(segment, fromIndex) == null && extents.mayHaveShard(segment, fromIndex)) {
+    if (segment.log().kind() == LogId.Kind.STATE
+        || (index.findShard(segment, fromIndex) == null
+            && extents.mayHaveShard(segment, fromIndex))) {
       historyReader.readExtent(
           segment,
           new IndexRange(fromIndex, endIndex),

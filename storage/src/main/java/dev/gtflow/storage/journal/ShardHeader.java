@@ -1,5 +1,6 @@
 package dev.gtflow.storage.journal;
 
+import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.SegmentId;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.Optional;
@@ -12,6 +13,11 @@ record ShardHeader(
 
   boolean isTombstone() {
     return shardIndex == TOMBSTONE_INDEX;
+  }
+
+  /** Returns whether the shard's data is in an extent, and not in the journal. */
+  boolean isPlaceholder() {
+    return segment.log().kind() == LogId.Kind.STATE;
   }
 
   boolean matchesData(Bytes data) {

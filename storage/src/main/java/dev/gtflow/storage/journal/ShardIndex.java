@@ -133,7 +133,8 @@ final class ShardIndex {
     batch.metadata().marks().forEach(this::applyMarks);
     for (StoredShard shard : batch.listShards()) {
       ShardHeader header = shard.header();
-      if (header.index() < getMarks(header.segment().log()).deleteIndex()) {
+      LogMarks marks = getMarks(header.segment().log());
+      if (header.index() < (header.isPlaceholder() ? marks.durableIndex() : marks.deleteIndex())) {
         continue;
       }
       if (header.isTombstone()) {
@@ -147,6 +148,10 @@ final class ShardIndex {
   /** Forgets the segment's shards from {@code startIndex} up to {@code endIndex}. */
   void deleteShards(SegmentId segment, long startIndex, long endIndex) {
     unreadableShards.removeShards(segment, startIndex, endIndex);
+    removeEntries(segment, startIndex, endIndex);
+  }
+
+  private void removeEntries(SegmentId segment, long startIndex, long endIndex) {
     NavigableMap<Long, Entry> entries = segments.get(segment);
     if (entries != null) {
       Collection<Entry> deleted = entries.subMap(startIndex, endIndex).values();
@@ -329,11 +334,18 @@ final class ShardIndex {
     LogMarks previous = getMarks(log);
     marksByLog.put(log, previous.mergeWith(marks));
     if (marks.deleteIndex() > previous.deleteIndex()) {
-      SegmentId segment = segments.ceilingKey(new SegmentId(log, 0, 0));
-      for (; segment != null && segment.log().equals(log); segment = segments.higherKey(segment)) {
-        deleteShards(segment, 0, marks.deleteIndex());
-      }
+      removeEntriesBelow(log, marks.deleteIndex());
       unreadableShards.trimLog(log, marks.deleteIndex());
+    }
+    if (log.kind() == LogId.Kind.STATE && marks.durableIndex() > previous.durableIndex()) {
+      removeEntriesBelow(log, marks.durableIndex());
+    }
+  }
+
+  private void removeEntriesBelow(LogId log, long endIndex) {
+    SegmentId segment = segments.ceilingKey(new SegmentId(log, 0, 0));
+    for (; segment != null && segment.log().equals(log); segment = segments.higherKey(segment)) {
+      removeEntries(segment, 0, endIndex);
     }
   }
 

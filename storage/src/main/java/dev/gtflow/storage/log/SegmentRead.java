@@ -4,9 +4,12 @@ import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.storage.coding.ReedSolomon;
 import dev.gtflow.storage.journal.Shard;
+import dev.gtflow.storage.journal.ShardRange;
+import dev.gtflow.storage.shard.ShardMessages.ReadShardRanges;
 import dev.gtflow.storage.shard.ShardMessages.ReadShards;
 import dev.gtflow.storage.shard.ShardMessages.ShardsReply;
 import java.util.ArrayDeque;
@@ -22,6 +25,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -35,7 +40,8 @@ final class SegmentRead {
 
   private final LogContext context;
   private final Segment segment;
-  private final ReadShards request;
+  private final Message request;
+  private final ToIntFunction<Shard> entryLengths;
   private final Consumer<List<Bytes>> callback;
   private final Deque<Integer> unaskedMembers;
   private final Set<Integer> awaitedMembers = new TreeSet<>();
@@ -44,7 +50,13 @@ final class SegmentRead {
   private boolean isFinished;
 
   private SegmentRead(
-      LogContext context, Segment segment, ReadShards request, Consumer<List<Bytes>> callback) {
+      LogContext context,
+      Segment segment,
+      Message request,
+      ToIntFunction<Shard> entryLengths,
+      Predicate<Member> isAvoided,
+      Consumer<List<Bytes>> callback) {
+    this.entryLengths = entryLengths;
     this.context = context;
     this.segment = segment;
     this.request = request;
@@ -54,7 +66,7 @@ final class SegmentRead {
     unaskedMembers =
         IntStream.range(0, width)
             .mapToObj(offset -> (firstIndex + offset) % width)
-            .sorted(Comparator.comparingInt(this::rankMember))
+            .sorted(Comparator.comparingInt(index -> rankMember(index, isAvoided)))
             .collect(Collectors.toCollection(ArrayDeque::new));
   }
 
@@ -68,9 +80,34 @@ final class SegmentRead {
       Consumer<List<Bytes>> callback) {
     ReadShards request =
         new ReadShards(segment.id(), fromIndex, endIndex, maxBytes / segment.dataShardCount());
-    SegmentRead read = new SegmentRead(context, segment, request, callback);
-    read.askMoreMembers(segment.dataShardCount());
-    read.scheduleHedge(FIRST_HEDGE_NANOS);
+    new SegmentRead(context, segment, request, Shard::entryLength, member -> false, callback)
+        .start();
+  }
+
+  /**
+   * Like {@link #readEntries}, but reads only {@code range} of each shard, unverified, and decodes
+   * those as one entry of {@code stripeLength} bytes. Members that are avoided are asked last.
+   */
+  static void readStripe(
+      LogContext context,
+      Segment segment,
+      ShardRange range,
+      int stripeLength,
+      Predicate<Member> isAvoided,
+      Consumer<List<Bytes>> callback) {
+    new SegmentRead(
+            context,
+            segment,
+            new ReadShardRanges(List.of(range)),
+            shard -> stripeLength,
+            isAvoided,
+            callback)
+        .start();
+  }
+
+  private void start() {
+    askMoreMembers(segment.dataShardCount());
+    scheduleHedge(FIRST_HEDGE_NANOS);
   }
 
   /**
@@ -87,9 +124,9 @@ final class SegmentRead {
   }
 
   // The sort is stable, so it keeps the order within a rank.
-  private int rankMember(int memberIndex) {
+  private int rankMember(int memberIndex, Predicate<Member> isAvoided) {
     Member member = segment.members().get(memberIndex);
-    if (!context.selector().isPreferred(member)) {
+    if (!context.selector().isPreferred(member) || isAvoided.test(member)) {
       return context.selector().isAvailable(member) ? 2 : 3;
     }
     return member.nodeId().equals(context.view().getLocalNodeId()) ? 0 : 1;
@@ -158,7 +195,7 @@ final class SegmentRead {
       NavigableMap<Integer, Bytes> stripe = new TreeMap<>();
       shardsByMember.forEach(
           (memberIndex, shards) -> stripe.put(memberIndex, shards.get(entries.size()).data()));
-      entries.add(code.decodeEntry(stripe, sample.entryLength()));
+      entries.add(code.decodeEntry(stripe, entryLengths.applyAsInt(sample)));
     }
     return entries;
   }

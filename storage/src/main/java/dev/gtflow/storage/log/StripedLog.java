@@ -257,6 +257,10 @@ final class StripedLog implements Log, SegmentWriter.Listener {
     return epoch;
   }
 
+  List<Segment> getSegments() {
+    return segmentList.getSegments();
+  }
+
   boolean isClosed() {
     return isClosed;
   }

@@ -13,8 +13,10 @@ import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.storage.Log;
 import dev.gtflow.storage.LogService;
+import dev.gtflow.storage.RangeReader;
 import dev.gtflow.storage.StorageSettings;
 import dev.gtflow.storage.Tolerance;
+import dev.gtflow.storage.journal.ExtentRangeReader;
 import dev.gtflow.storage.shard.ShardMessages.AppendResult;
 import dev.gtflow.storage.shard.ShardMessages.AppendResults;
 import dev.gtflow.storage.shard.ShardMessages.ReportCorruption;
@@ -31,6 +33,7 @@ import java.util.function.Predicate;
 /** The owners' side of the log protocol: opens logs, and routes messages and changes to them. */
 public final class StripedLogService implements LogService {
   private final LogContext context;
+  private final StripedRangeReader rangeReader;
   private final Map<LogId, StripedLog> logs = new LinkedHashMap<>();
 
   public StripedLogService(
@@ -41,6 +44,7 @@ public final class StripedLogService implements LogService {
       LogCatalog catalog,
       FailureReporter failures,
       PositionWitness witness,
+      ExtentRangeReader localReader,
       StorageSettings settings) {
     MemberSelector selector = new MemberSelector(loop, view, failures, messenger);
     RepairScheduler repairs = new RepairScheduler(loop);
@@ -57,6 +61,7 @@ public final class StripedLogService implements LogService {
             repairs,
             new DialLimiter(loop, failures, view.getLocalStartId()),
             settings);
+    rangeReader = new StripedRangeReader(context, localReader, this::getSegments);
     messenger.subscribe(
         AppendResults.class, Permission.NODE, (peer, results) -> handleResults(results));
     messenger.subscribe(
@@ -111,7 +116,12 @@ public final class StripedLogService implements LogService {
 
   @Override
   public Optional<String> findStallCause(LogId id) {
-    return findLog(id).flatMap(StripedLog::findStallCause);
+    return findLog(id).flatMap(StripedLog::findStallCause).or(() -> rangeReader.findStallCause(id));
+  }
+
+  @Override
+  public RangeReader getRangeReader() {
+    return rangeReader;
   }
 
   /** Returns the tolerance of all logs of the cluster, as this node sees them. */
@@ -147,6 +157,12 @@ public final class StripedLogService implements LogService {
 
   private Optional<StripedLog> findLog(LogId id) {
     return Optional.ofNullable(logs.get(id));
+  }
+
+  /** An owner may know of its own publication before its replica of the metadata does. */
+  private List<Segment> getSegments(LogId id) {
+    StripedLog log = logs.get(id);
+    return log == null ? context.catalog().getSegmentList(id).segments() : log.getSegments();
   }
 
   private void handleResults(AppendResults results) {

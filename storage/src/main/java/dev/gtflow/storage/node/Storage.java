@@ -11,6 +11,7 @@ import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.storage.JournalState;
 import dev.gtflow.storage.StorageSettings;
 import dev.gtflow.storage.Tolerance;
+import dev.gtflow.storage.journal.ExtentRangeReader;
 import dev.gtflow.storage.log.StripedLogService;
 import dev.gtflow.storage.shard.ShardServer;
 import dev.gtflow.storage.witness.PositionWitness;
@@ -47,7 +48,9 @@ public final class Storage {
     this.settings = settings;
     identity = new Member(view.getLocalNodeId(), 0);
 
-    shardServer = new ShardServer(environment, messenger, metrics, view, catalog, witness);
+    ExtentRangeReader rangeReader = new ExtentRangeReader(environment, metrics);
+    shardServer =
+        new ShardServer(environment, messenger, metrics, view, catalog, witness, rangeReader);
     logService =
         new StripedLogService(
             environment.getMainLoop(),
@@ -57,6 +60,7 @@ public final class Storage {
             catalog,
             failures,
             witness,
+            rangeReader,
             settings);
   }
 

@@ -7,6 +7,7 @@ import dev.gtflow.storage.journal.IndexRange;
 import dev.gtflow.storage.journal.IndexRanges;
 import dev.gtflow.storage.journal.LogMarks;
 import dev.gtflow.storage.journal.Shard;
+import dev.gtflow.storage.journal.ShardRange;
 import dev.gtflow.storage.witness.ServerPosition;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +80,11 @@ public final class ShardMessages {
   public record ReadShards(SegmentId segment, long fromIndex, long endIndex, int maxBytes)
       implements Message {}
 
-  /** Shards from the requested index on, up to the first that is missing or corrupt. */
+  /** Reads parts of a member's shards of state logs, unverified. The reply has one for each. */
+  @MessageType(id = 208)
+  public record ReadShardRanges(List<ShardRange> ranges) implements Message {}
+
+  /** For {@link ReadShards}, the shards up to the first that is missing or corrupt. */
   public record ShardsReply(List<Shard> shards) {}
 
   /**

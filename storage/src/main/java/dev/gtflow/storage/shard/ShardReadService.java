@@ -6,13 +6,19 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.rpc.Messenger;
+import dev.gtflow.storage.journal.ExtentRangeReader;
 import dev.gtflow.storage.journal.Journal;
+import dev.gtflow.storage.journal.Shard;
+import dev.gtflow.storage.journal.ShardRange;
 import dev.gtflow.storage.shard.ShardMessages.ListShards;
+import dev.gtflow.storage.shard.ShardMessages.ReadShardRanges;
 import dev.gtflow.storage.shard.ShardMessages.ReadShards;
 import dev.gtflow.storage.shard.ShardMessages.ShardRanges;
 import dev.gtflow.storage.shard.ShardMessages.ShardsReply;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /** Serves reads and listings of shards, and bounds those that wait for the disk. Main loop only. */
@@ -24,10 +30,16 @@ final class ShardReadService {
   private final EventLoop loop;
   private final LogCatalog catalog;
   private final Function<SegmentId, Journal> journals;
+  private final ExtentRangeReader rangeReader;
   private int pendingReadCount;
   private long readProgressNanos;
 
-  ShardReadService(EventLoop loop, LogCatalog catalog, Function<SegmentId, Journal> journals) {
+  ShardReadService(
+      EventLoop loop,
+      LogCatalog catalog,
+      Function<SegmentId, Journal> journals,
+      ExtentRangeReader rangeReader) {
+    this.rangeReader = rangeReader;
     this.loop = loop;
     this.catalog = catalog;
     this.journals = journals;
@@ -35,6 +47,8 @@ final class ShardReadService {
 
   void registerHandlers(Messenger messenger) {
     messenger.serve(ReadShards.class, Permission.NODE, (peer, request) -> readShards(request));
+    messenger.serve(
+        ReadShardRanges.class, Permission.NODE, (peer, request) -> readRanges(request.ranges()));
     messenger.serve(ListShards.class, Permission.NODE, (peer, request) -> listShards(request));
   }
 
@@ -49,6 +63,21 @@ final class ShardReadService {
               endRead();
               return new ShardsReply(shards);
             });
+  }
+
+  private CompletableFuture<ShardsReply> readRanges(List<ShardRange> ranges) {
+    CompletableFuture<ShardsReply> result = new CompletableFuture<>();
+    Shard[] shards = new Shard[ranges.size()];
+    AtomicInteger missingCount = new AtomicInteger(shards.length);
+    rangeReader.readRanges(
+        ranges,
+        (shard, index) -> {
+          shards[index] = shard;
+          if (missingCount.decrementAndGet() == 0) {
+            result.complete(new ShardsReply(List.of(shards)));
+          }
+        });
+    return result;
   }
 
   private CompletableFuture<ShardRanges> listShards(ListShards request) {

@@ -17,6 +17,7 @@ import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.net.Route;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.storage.StorageSettings;
+import dev.gtflow.storage.journal.ExtentRangeReader;
 import dev.gtflow.storage.journal.Journal;
 import dev.gtflow.storage.journal.LogMarks;
 import dev.gtflow.storage.shard.ShardMessages.AppendResult;
@@ -41,13 +42,15 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A server's side of the log protocol: stores, seals and serves shards.
  *
  * <p>Checkpoints are trimmed within seconds and output is kept, so each kind has its own journal.
- * Files then tend to be wholly live or wholly dead, and compaction has little to copy.
+ * Files then tend to be wholly live or wholly dead, and compaction has little to copy. State logs
+ * keep their shards in the extents of the output journal.
  */
 public final class ShardServer {
   private static final long COLLECTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -73,6 +76,7 @@ public final class ShardServer {
   private final ClusterView view;
   private final LogCatalog catalog;
   private final PositionWitness witness;
+  private final ExtentRangeReader rangeReader;
   private final ShardRetention retention;
   private final MemoryBudget restoreBudget;
   private final List<Journal> journals = new ArrayList<>();
@@ -88,7 +92,9 @@ public final class ShardServer {
       Metrics metrics,
       ClusterView view,
       LogCatalog catalog,
-      PositionWitness witness) {
+      PositionWitness witness,
+      ExtentRangeReader rangeReader) {
+    this.rangeReader = rangeReader;
     this.environment = environment;
     this.messenger = messenger;
     this.metrics = metrics;
@@ -195,7 +201,7 @@ public final class ShardServer {
   private void registerHandlers() {
     messenger.subscribe(AppendShard.class, Permission.NODE, this::handleAppend);
     messenger.serve(UpdateMarks.class, Permission.NODE, (peer, request) -> updateMarks(request));
-    new ShardReadService(loop, catalog, this::getJournal).registerHandlers(messenger);
+    new ShardReadService(loop, catalog, this::getJournal, rangeReader).registerHandlers(messenger);
     messenger.serve(
         RestoreShards.class, Permission.NODE, (peer, request) -> restoreShards(request));
     messenger.subscribe(
@@ -219,6 +225,9 @@ public final class ShardServer {
         .filter(status -> status != AppendStatus.DISK_FULL || !append.isRecovered())
         .isPresent()) {
       sendResult(path, append, refusal.orElseThrow());
+
+    } else if (append.segment().log().kind() == LogId.Kind.STATE) {
+      appendToExtent(path, append, journal);
     } else if (!journal.isOverloaded() && !journal.isIndexFull()) {
       journal.writeShard(
           append.segment(),
@@ -230,6 +239,32 @@ public final class ShardServer {
     } else {
       sendResult(path, append, AppendStatus.OVERLOADED);
     }
+  }
+
+  private void appendToExtent(ReplyPath path, AppendShard append, Journal journal) {
+    if (journal.isOverloaded() || journal.isExtentQueueFull()) {
+      sendResult(path, append, AppendStatus.OVERLOADED);
+      return;
+    }
+    Consumer<Boolean> onResult =
+        isDurable ->
+            sendResult(path, append, isDurable ? AppendStatus.DURABLE : AppendStatus.DISK_FULL);
+    journal.appendToExtent(
+        append.segment(),
+        append.index(),
+        append.shard(),
+        append.isRecovered(),
+        isWritten -> {
+          // A seal during the write has already told its sender that this shard is absent.
+          if (rejectStaleEpoch(append.segment(), append.marks())) {
+            sendResult(path, append, AppendStatus.FENCED);
+          } else if (isWritten) {
+            journal.writePlaceholder(
+                append.segment(), append.index(), append.shard(), append.marks(), onResult);
+          } else {
+            onResult.accept(false);
+          }
+        });
   }
 
   private CompletableFuture<MarksReply> updateMarks(UpdateMarks request) {

@@ -6,6 +6,7 @@ import static dev.gtflow.runtime.run.manifest.RunLocation.Logged.LEVEL_COUNT;
 
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.runtime.run.read.ExpiryTimes;
+import dev.gtflow.runtime.run.read.Run;
 import dev.gtflow.runtime.run.read.RunReference;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -35,10 +36,8 @@ public final class CompactionPolicy {
   /** Bounds the number of base runs, and so the size of the manifest. */
   private static final int MAX_SWEEPS_PER_CYCLE = 64;
 
-  /** Without flushes, a cycle takes this long, unless that exceeds {@code sweepBytes} in 30 s. */
-  private static final long IDLE_CYCLE_NANOS = TimeUnit.MINUTES.toNanos(2);
-
-  private static final long MAX_IDLE_SWEEP_NANOS = TimeUnit.SECONDS.toNanos(30);
+  /** Sweeps that may gain nothing are this far apart, for each {@code sweepBytes} of their size. */
+  private static final long IDLE_SWEEP_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final RunSettings settings;
   private final HashRange range;
@@ -70,17 +69,24 @@ public final class CompactionPolicy {
     sweepHash = mergedRange.end() == range.end() ? range.start() : mergedRange.end();
     creditBytes = Math.max(0, creditBytes - outputBytes);
     sweepEndNanos = nowNanos;
-    double fraction =
-        (double) (mergedRange.end() - mergedRange.start()) / (range.end() - range.start());
-    isShrinking =
-        outputBytes < (1 - GARBAGE_RATIO) * fraction * inventory.sumLevelBytes(BASE_LEVEL);
+    double inputBytes = 0;
+    for (Run run : RunReference.listRuns(inventory.listLevel(BASE_LEVEL))) {
+      inputBytes +=
+          run.getDescriptor().byteCount()
+              * RunInventory.computeShare(run.getDescriptor().hashes(), mergedRange);
+    }
+    isShrinking = outputBytes < (1 - GARBAGE_RATIO) * inputBytes;
   }
 
   /**
    * Returns whether all runs belong into the manifest. Logged runs return there only well below the
    * limit, so that state of about that size does not move back and forth.
    */
-  public boolean fitsInline(RunInventory inventory) {
+  public boolean fitsInline(RunInventory inventory, boolean hasNewFlush) {
+    // An inline merge may grow a run slightly beyond the limit, which alone is no reason for a log.
+    if (!hasNewFlush && inventory.references().size() == 1 && inventory.listLogged().isEmpty()) {
+      return true;
+    }
     return RunReference.sumRunBytes(inventory.references())
         <= settings.inlineBytes() / (inventory.listLogged().isEmpty() ? 1 : 4);
   }
@@ -92,8 +98,9 @@ public final class CompactionPolicy {
         hasNewFlush
             || inventory.references().size() > 1
             || !inventory.listLogged().isEmpty()
-            || (nowNanos - sweepEndNanos >= MAX_IDLE_SWEEP_NANOS
-                && hasGarbage(inventory, expiryTimes));
+            || !inventory.references().stream().allMatch(RunReference::coversRun)
+            || (nowNanos - sweepEndNanos >= IDLE_SWEEP_NANOS
+                && hasGarbage(inventory, expiryTimes, true));
     if (!isDue) {
       return Optional.empty();
     }
@@ -166,21 +173,19 @@ public final class CompactionPolicy {
       return true;
     }
     long baseBytes = inventory.sumLevelBytes(BASE_LEVEL);
-    double cycleFraction = Math.min(1, (double) sweepBytes / Math.max(1, baseBytes));
-    long idleNanos =
-        Math.max(
-            (long) (IDLE_CYCLE_NANOS * cycleFraction),
-            MAX_IDLE_SWEEP_NANOS * (sweepBytes / settings.sweepBytes()));
+    long idleNanos = IDLE_SWEEP_NANOS * (sweepBytes / settings.sweepBytes());
     boolean isIdleSweepDue = nowNanos - sweepEndNanos >= idleNanos;
     if (inventory.sumUpperBytes() > UPPER_RATIO * baseBytes
         && (isIdleSweepDue || creditBytes >= Math.min(sweepBytes, baseBytes))) {
       return true;
     }
-    return (isShrinking || isIdleSweepDue) && hasGarbage(inventory, expiryTimes);
+    return hasGarbage(inventory, expiryTimes, isShrinking || isIdleSweepDue);
   }
 
-  private static boolean hasGarbage(RunInventory inventory, ExpiryTimes expiryTimes) {
-    return inventory.estimateGarbageBytes(expiryTimes)
+  private static boolean hasGarbage(
+      RunInventory inventory, ExpiryTimes expiryTimes, boolean countsPossible) {
+    RunInventory.Garbage garbage = inventory.estimateGarbage(expiryTimes);
+    return garbage.likelyBytes() + (countsPossible ? garbage.possibleBytes() : 0)
         > GARBAGE_RATIO * RunReference.sumRunBytes(inventory.references());
   }
 }

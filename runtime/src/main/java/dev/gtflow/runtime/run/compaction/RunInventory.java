@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.run.compaction;
 
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.runtime.run.format.ColumnSummary;
 import dev.gtflow.runtime.run.format.RunDescriptor;
 import dev.gtflow.runtime.run.manifest.RunLocation.Logged;
@@ -52,42 +53,57 @@ public record RunInventory(TaskId task, List<RunReference> references) {
   }
 
   /**
-   * Returns the bytes that have expired, or that tombstones may hide. A tombstone is assumed to
-   * hide an average entry of its column, and a range tombstone an average key.
+   * Estimated bytes that a merge of all runs would drop.
+   *
+   * @param likelyBytes expired entries, and an average entry for each tombstone of one position
+   * @param possibleBytes the size of as many keys as there are range tombstones, which may just as
+   *     well hide nothing
    */
-  long estimateGarbageBytes(ExpiryTimes expiryTimes) {
+  record Garbage(double likelyBytes, double possibleBytes) {}
+
+  Garbage estimateGarbage(ExpiryTimes expiryTimes) {
     List<RunDescriptor> runs =
         RunReference.listRuns(references).stream().map(Run::getDescriptor).toList();
-    double garbageBytes = 0;
+    double likelyBytes = 0;
+    double possibleBytes = 0;
     for (int i = 0; i < runs.size(); i++) {
-      for (ColumnSummary column : runs.get(i).columns()) {
-        garbageBytes += column.estimateExpiredBytes(expiryTimes.getTime(column.column()));
-        garbageBytes += estimateHiddenBytes(column, runs.subList(i + 1, runs.size()));
-      }
-    }
-    return (long) garbageBytes;
-  }
-
-  private static double estimateHiddenBytes(
-      ColumnSummary tombstones, List<RunDescriptor> olderRuns) {
-    if (tombstones.deletionCount() + tombstones.rangeDeletionCount() == 0) {
-      return 0;
-    }
-    double runBytes = 0;
-    double keyCount = 0;
-    double columnBytes = 0;
-    double putCount = 0;
-    for (RunDescriptor run : olderRuns) {
-      runBytes += run.byteCount();
-      keyCount += run.keyCount();
+      RunDescriptor run = runs.get(i);
       for (ColumnSummary column : run.columns()) {
-        if (column.column() == tombstones.column()) {
-          columnBytes += column.byteCount();
-          putCount += column.putCount();
+        likelyBytes += column.estimateExpiredBytes(expiryTimes.getTime(column.column()));
+        if (column.putCount() == 0) {
+          likelyBytes += column.byteCount();
+        }
+        for (RunDescriptor older : runs.subList(i + 1, runs.size())) {
+          double share = computeShare(run.hashes(), older.hashes());
+          likelyBytes += estimateEntryBytes(older, column.column(), share * column.deletionCount());
+          possibleBytes +=
+              estimateKeyBytes(older, share > 0 ? (double) column.rangeDeletionCount() : 0);
         }
       }
     }
-    return tombstones.deletionCount() * columnBytes / Math.max(1, putCount)
-        + tombstones.rangeDeletionCount() * runBytes / Math.max(1, keyCount);
+    return new Garbage(likelyBytes, possibleBytes);
+  }
+
+  /** Returns the fraction of {@code hashes} that lies in {@code other}. */
+  static double computeShare(HashRange hashes, HashRange other) {
+    return hashes.intersect(other).map(common -> common.end() - common.start()).orElse(0L)
+        / (double) (hashes.end() - hashes.start());
+  }
+
+  private static double estimateEntryBytes(RunDescriptor run, int column, double entryCount) {
+    for (ColumnSummary summary : run.columns()) {
+      if (summary.column() == column && summary.putCount() > 0) {
+        return summary.byteCount() * Math.min(1, entryCount / summary.putCount());
+      }
+    }
+    return 0;
+  }
+
+  private static double estimateKeyBytes(RunDescriptor run, double keyCount) {
+    return keyCount == 0
+        ? 0
+        : Math.min(
+            (double) run.byteCount(),
+            run.maxKeyBytes() + run.byteCount() * keyCount / run.keyCount());
   }
 }

@@ -2,6 +2,7 @@ package dev.gtflow.runtime.run.format;
 
 import static dev.gtflow.runtime.run.format.PageLayout.NO_EXPIRY;
 
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.run.format.IndexEncoder.Separator;
 import java.util.ArrayList;
@@ -34,7 +35,10 @@ public final class RunEncoder {
   private int fingerprintCount;
   private ColumnSummary.@Nullable Builder[] columns = new ColumnSummary.Builder[4];
   private long keyCount;
+  private long keyStartOffset;
+  private long maxKeyBytes;
   private long hash;
+  private long firstEncodedHash;
   private long lastEncodedHash;
   private byte[] key = new byte[32];
   private int keyLength;
@@ -111,6 +115,7 @@ public final class RunEncoder {
     if (keyCount == 0) {
       return Optional.empty();
     }
+    endKey();
     finishPage(false);
     finishPartition();
     int topIndexBytes = output.writePage(topIndex.finishPage(new long[0]));
@@ -123,7 +128,14 @@ public final class RunEncoder {
       }
     }
     return Optional.of(
-        new RunDescriptor(runId, output.getOffset(), topIndexBytes, keyCount, summaries));
+        new RunDescriptor(
+            runId,
+            output.getOffset(),
+            topIndexBytes,
+            new HashRange(firstEncodedHash, lastEncodedHash + 1),
+            keyCount,
+            maxKeyBytes,
+            summaries));
   }
 
   private ColumnSummary.Builder addTombstone(Position position, RecordKind kind, boolean covers) {
@@ -140,11 +152,13 @@ public final class RunEncoder {
   /** Makes the page ready for a record of the present key. */
   private void preparePage(Position position) {
     if (!hasKeyRecords) {
+      endKey();
       if (page.getSize() >= pageBytes && !page.isEmpty()) {
         Bytes separatorKey = hash == lastEncodedHash ? copyKey() : Bytes.EMPTY;
         startPage(new Separator(hash, separatorKey, Bytes.EMPTY));
       }
       hasKeyRecords = true;
+      firstEncodedHash = keyCount == 0 ? hash : firstEncodedHash;
       lastEncodedHash = hash;
       keyCount++;
       addKeyToPage();
@@ -153,6 +167,11 @@ public final class RunEncoder {
       startPage(new Separator(hash, copyKey(), separatorPosition));
       addKeyToPage();
     }
+  }
+
+  private void endKey() {
+    maxKeyBytes = Math.max(maxKeyBytes, getByteCount() - keyStartOffset);
+    keyStartOffset = getByteCount();
   }
 
   private void addKeyToPage() {

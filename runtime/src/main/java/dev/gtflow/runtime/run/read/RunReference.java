@@ -6,6 +6,10 @@ import java.util.List;
 
 /** The records of {@code run} whose hashes are in {@code range}. */
 public record RunReference(Run run, HashRange range) {
+  public boolean coversRun() {
+    return range.containsRange(run.getDescriptor().hashes());
+  }
+
   /** Returns what remains without the hashes of {@code removed}: up to two references. */
   public List<RunReference> subtractRange(HashRange removed) {
     if (!range.overlaps(removed)) {
