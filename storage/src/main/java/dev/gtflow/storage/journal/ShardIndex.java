@@ -30,6 +30,7 @@ final class ShardIndex {
     final NavigableMap<Long, StoredShard> liveShards = new TreeMap<>();
     long length;
     int batchCount;
+    int addedShardCount;
     long manifestBytes;
     long liveBytes;
 
@@ -37,9 +38,11 @@ final class ShardIndex {
       this.id = id;
     }
 
-    // Every file needs a manifest, so compaction cannot reclaim it.
+    // Every file needs a manifest, and a batch after its shards, so a copy of a file that has only
+    // those and live shards would be no smaller.
     long getGarbageBytes() {
-      return length - manifestBytes - liveBytes;
+      boolean isMinimal = batchCount <= 2 && liveShards.size() == addedShardCount;
+      return isMinimal ? 0 : length - manifestBytes - liveBytes;
     }
   }
 
@@ -133,6 +136,7 @@ final class ShardIndex {
     batch.metadata().marks().forEach(this::applyMarks);
     for (StoredShard shard : batch.listShards()) {
       ShardHeader header = shard.header();
+      file.addedShardCount++;
       LogMarks marks = getMarks(header.segment().log());
       if (header.index() < (header.isPlaceholder() ? marks.durableIndex() : marks.deleteIndex())) {
         continue;
