@@ -83,7 +83,7 @@ final class NibbleCode {
   static Bytes decode(Bytes source, int length) {
     int groupCount = length / GROUP_BYTES;
     WireReader reader = new WireReader(source);
-    char[] pairs = listPairs(reader.readRaw(HEADER_BYTES).slice(1, ALPHABET_BYTES));
+    char[] pairs = listPairs(reader.readRaw(HEADER_BYTES));
     Bytes words = reader.readRaw(groupCount * Long.BYTES);
     byte[] target = new byte[length];
     decodePairs(pairs, words, target);
@@ -128,13 +128,22 @@ final class NibbleCode {
     return halves & (halves >>> 1) & LOW_BITS;
   }
 
-  /** Returns the two bytes for each pair of codes. */
-  private static char[] listPairs(Bytes alphabet) {
-    byte[] values = Arrays.copyOf(alphabet.toArray(), ESCAPE + 1);
+  /**
+   * Returns the two bytes for each pair of codes. It reads {@code header} in place, because JDK
+   * 17's optimizing compiler made the first pair zero when this read a copy; see
+   * journal/bug-compiled-decoder-returns-zeros.md.
+   */
+  private static char[] listPairs(Bytes header) {
     char[] pairs = new char[256];
     for (int pair = 0; pair < pairs.length; pair++) {
-      pairs[pair] = (char) ((values[pair & 0xF] & 0xFF) | values[pair >> 4] << Byte.SIZE);
+      pairs[pair] =
+          (char) (getValue(header, pair & 0xF) | getValue(header, pair >> 4) << Byte.SIZE);
     }
     return pairs;
+  }
+
+  /** The escape code gets the tag, which the escaped byte then replaces. */
+  private static int getValue(Bytes header, int code) {
+    return header.array()[header.offset() + (code + 1) % HEADER_BYTES] & 0xFF;
   }
 }
