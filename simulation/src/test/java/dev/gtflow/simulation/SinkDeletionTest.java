@@ -64,6 +64,37 @@ class SinkDeletionTest {
   }
 
   @Test
+  void commitTimesShareTheCheckpointsOfLaterRecordsAndAreStoredWhenIdle() {
+    job.deployJob(Map.of(CopyJobDriver.SINK, RETENTION.toMillis()));
+    AsyncProducer producer = job.sendLines(List.of("first"));
+    simulator.runFor(Duration.ofSeconds(5));
+    SimulatedNode owner = job.findOwner();
+    long initialCount = countCheckpoints(owner);
+    for (int index = 0; index < 20; index++) {
+      producer.append(List.of(Bytes.encodeUtf8("line-" + index)));
+      simulator.runFor(Duration.ofMillis(500));
+    }
+    simulator.runFor(Duration.ofSeconds(2));
+    assertThat(countCheckpoints(owner) - initialCount).isEqualTo(21);
+
+    job.cluster.getServers().forEach(server -> server.getProcess().kill());
+    simulator.runFor(RETENTION.plusSeconds(10));
+    job.restartServers();
+    simulator.runFor(Duration.ofSeconds(10));
+    assertThat(job.readLines()).isEmpty();
+  }
+
+  private static long countCheckpoints(SimulatedNode server) {
+    return server.getNode().getMetrics().collectSamples().stream()
+        .filter(
+            sample ->
+                sample.name().equals("gtflow_checkpoints_total")
+                    && sample.labels().contains(CopyJobDriver.JOB))
+        .mapToLong(sample -> (long) sample.value())
+        .sum();
+  }
+
+  @Test
   @KnownIssue(
       title = "A crash just after a commit resets its records' age",
       failurePattern = "expired-line")

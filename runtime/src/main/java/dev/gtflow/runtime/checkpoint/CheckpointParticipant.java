@@ -13,6 +13,14 @@ public interface CheckpointParticipant extends SectionConsumer {
   boolean hasChanges();
 
   /**
+   * Returns whether any change needs the next tick's checkpoint. Other changes release nothing, so
+   * they may wait for a checkpoint that is written anyway.
+   */
+  default boolean hasUrgentChanges() {
+    return hasChanges();
+  }
+
+  /**
    * Called while a checkpoint is due, after every action of the task's loop. Returning false delays
    * the checkpoint; the participant must bound that delay with a timer.
    */

@@ -104,6 +104,16 @@ public final class Checkpointer implements Committer {
   }
 
   @Override
+  public boolean canDeferChanges() {
+    for (CheckpointParticipant participant : participants.values()) {
+      if (participant.hasUrgentChanges()) {
+        return false;
+      }
+    }
+    return !isInSnapshotPass && !isSnapshotRequested;
+  }
+
+  @Override
   public boolean prepareCommit() {
     if (inFlightCount >= MAX_IN_FLIGHT_COUNT || inFlightBytes >= MAX_IN_FLIGHT_BYTES) {
       return false;

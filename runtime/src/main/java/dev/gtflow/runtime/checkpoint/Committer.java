@@ -7,6 +7,11 @@ public interface Committer {
   /** Returns whether {@link #commit} has anything to do. */
   boolean hasChanges();
 
+  /** Returns whether the changes, of which there are some, may all wait for a later commit. */
+  default boolean canDeferChanges() {
+    return false;
+  }
+
   /**
    * Called repeatedly while a commit is due. Returns false while it must wait, as when too many are
    * in flight. Changes then accumulate.

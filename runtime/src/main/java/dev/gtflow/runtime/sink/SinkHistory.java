@@ -79,7 +79,11 @@ final class SinkHistory {
   }
 
   boolean hasChanges() {
-    return !unwrittenCommits.isEmpty() || deletedOffset > writtenDeletedOffset;
+    return !unwrittenCommits.isEmpty() || hasUnwrittenDeletion();
+  }
+
+  boolean hasUnwrittenDeletion() {
+    return deletedOffset > writtenDeletedOffset;
   }
 
   /**

@@ -129,10 +129,17 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
   @Override
   public boolean hasChanges() {
     // A block can be trimmed only once a checkpoint lists it, also if no more records follow.
-    return sealedOffset + openRecordCount > checkpointedOffset
+    return hasUrgentChanges()
         || writer.getDurableOffset() > checkpointedRolledOffset
-        || unrolledBytes >= settings.get().getMinBlockBytes()
         || history.hasChanges();
+  }
+
+  /** Each commit causes a commit time, which would double the checkpoints of a bursty task. */
+  @Override
+  public boolean hasUrgentChanges() {
+    return sealedOffset + openRecordCount > checkpointedOffset
+        || unrolledBytes >= settings.get().getMinBlockBytes()
+        || history.hasUnwrittenDeletion();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.task;
 
+import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.metrics.Metrics;
@@ -11,10 +12,14 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when a task commits: at the tick that follows a change, or earlier on request. */
 final class CommitScheduler {
+  /** Longer than a source's interval, so that under load the next commit comes first. */
+  private static final long MAX_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
   private final Committer committer;
   private final EventLoop loop;
@@ -33,6 +38,12 @@ final class CommitScheduler {
   private long firstChangeNanos = TaskMonitor.NO_CHANGE;
   private boolean isCommitDue;
   private long commitCount;
+
+  /** Runs while the only changes are deferred ones. */
+  private @Nullable Cancellable deferralTimer;
+
+  /** From a flush, which may precede a stop, or the timer until no change is left. */
+  private boolean isDeferralDisabled;
 
   CommitScheduler(
       Committer committer,
@@ -54,6 +65,7 @@ final class CommitScheduler {
 
   /** Completes when every change made so far is committed. */
   CompletableFuture<Void> flush() {
+    isDeferralDisabled = true;
     requestCommit();
     return committer.hasChanges() ? nextCommit : lastCommit;
   }
@@ -82,10 +94,17 @@ final class CommitScheduler {
   void commitIfDue() {
     if (!committer.hasChanges()) {
       isCommitDue = false;
+      isDeferralDisabled &= isCommitInFlight();
       firstChangeNanos = TaskMonitor.NO_CHANGE;
       return;
     }
     boolean isFirstChange = firstChangeNanos == TaskMonitor.NO_CHANGE;
+    if (isFirstChange && !isCommitDue && !isDeferralDisabled && committer.canDeferChanges()) {
+      if (deferralTimer == null) {
+        deferralTimer = loop.schedule(MAX_DEFERRAL_NANOS, this::endDeferral);
+      }
+      return;
+    }
     if (isFirstChange) {
       firstChangeNanos = loop.nowNanos();
     }
@@ -98,7 +117,16 @@ final class CommitScheduler {
     }
   }
 
+  private void endDeferral() {
+    deferralTimer = null;
+    isDeferralDisabled = true;
+  }
+
   private void startCommit() {
+    if (deferralTimer != null) {
+      deferralTimer.cancel();
+      deferralTimer = null;
+    }
     long startNanos = loop.nowNanos();
     CompletableFuture<Void> committed = committer.commit();
     captureTimer.recordNanos(loop.nowNanos() - startNanos);
