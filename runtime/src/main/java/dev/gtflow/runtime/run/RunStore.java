@@ -251,8 +251,7 @@ public final class RunStore {
 
   /** Iterates over all columns of a key. */
   public EntryCursor openKeyCursor(int routingHash, Bytes key) {
-    return reader.openKeyCursor(
-        createAddress(routingHash, key, new Position()), Position.createKeyEnd());
+    return reader.openKeyCursor(createAddress(routingHash, key, new Position()), Position.KEY_END);
   }
 
   /** Iterates over all keys of {@code hashes}, with large sequential reads. */

@@ -187,7 +187,14 @@ final class RunStoreSimulation {
   }
 
   private StoreOwner createOwner(TaskId task) {
-    return new StoreOwner(simulator, logs, task, ++lastEpoch, settings, readFaultRate);
+    return new StoreOwner(
+        simulator,
+        logs,
+        task,
+        ++lastEpoch,
+        settings,
+        readFaultRate,
+        (1L << random.nextInt(24)) - 1);
   }
 
   private Log openCheckpointLog(StoreOwner owner) {

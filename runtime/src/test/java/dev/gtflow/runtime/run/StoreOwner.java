@@ -43,7 +43,8 @@ final class StoreOwner implements LogOpener {
       TaskId task,
       long epoch,
       RunSettings settings,
-      double readFaultRate) {
+      double readFaultRate,
+      long pageCacheBytes) {
     this.simulator = simulator;
     this.epoch = epoch;
     random = simulator.createRandom();
@@ -51,7 +52,7 @@ final class StoreOwner implements LogOpener {
     process = simulator.startNode(new Peer(task + "@" + epoch, 1), simulator.createDisk());
     logService = logs.createService(process.getMainLoop());
     RunServices services =
-        new RunServices(process, createFaultyReader(readFaultRate), (1L << random.nextInt(24)) - 1);
+        new RunServices(process, createFaultyReader(readFaultRate), pageCacheBytes);
     context =
         new RunContext(
             task,

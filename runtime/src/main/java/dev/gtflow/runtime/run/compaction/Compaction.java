@@ -5,6 +5,7 @@ import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.run.format.Address;
 import dev.gtflow.runtime.run.format.PageDecoder;
+import dev.gtflow.runtime.run.format.Position;
 import dev.gtflow.runtime.run.format.RecordKind;
 import dev.gtflow.runtime.run.format.RunDescriptor;
 import dev.gtflow.runtime.run.format.RunEncoder;
@@ -124,6 +125,10 @@ public final class Compaction {
           value.array(),
           value.offset(),
           value.length());
+      Position limit = merge.findUncontestedLimit();
+      if (limit != null) {
+        encoder.addSimilarPuts(record, limit);
+      }
     } else if (merge.getKind() == RecordKind.RANGE_END) {
       encoder.addRangeEnd(record.getPosition());
     } else if (plan.keepsTombstones()) {

@@ -21,10 +21,10 @@ import java.util.stream.IntStream;
  */
 public final class CompactionPolicy {
   /** Upper levels may reach this fraction of the base before sweeps start. */
-  private static final double UPPER_RATIO = 0.4;
+  private static final double UPPER_RATIO = 0.3;
 
   /** Above this fraction, sweeps are no longer paced. */
-  private static final double URGENT_UPPER_RATIO = 0.6;
+  private static final double URGENT_UPPER_RATIO = 0.5;
 
   /**
    * Paced sweeps write this many bytes for each flushed one, which slightly outruns the flushes.

@@ -79,7 +79,8 @@ public final class PageDecoder {
     }
     int header = data[offset++] & 0xFF;
     int suffixLength = header < SUFFIX_MASK ? header : readFields(header);
-    readSuffix(suffixLength);
+    copySuffix(offset, suffixLength);
+    offset += suffixLength;
     if ((attributes & EXPIRES) != 0) {
       long zigzag = readVarLong();
       expiry += (zigzag >>> 1) ^ -(zigzag & 1);
@@ -87,6 +88,48 @@ public final class PageDecoder {
     valueOffset = offset;
     offset += (attributes & KIND_MASK) == 0 ? valueLength : 0;
     return true;
+  }
+
+  /**
+   * Moves over the following records while they are below {@code limit} and differ from the present
+   * one only in their subkey's and value's bytes. That takes a few nanoseconds for each, and their
+   * encoding stays valid behind any copy of the present record.
+   *
+   * @param limit must be above the present position
+   * @param maxBytes the size after which no more records are skipped
+   * @return the number of records
+   */
+  public int skipSimilarRecords(Position limit, int maxBytes) {
+    if ((attributes & (EXPIRES | KIND_MASK)) != 0 || offset == recordsEnd) {
+      return 0;
+    }
+    byte[] page = data;
+
+    int length = position.length;
+    int end = offset + Math.min(maxBytes, recordsEnd - offset);
+    int maxSuffixLength = Math.min(SUFFIX_MASK - 1, length - Position.COLUMN_BYTES);
+    int matchLength = position.countSharedBytes(limit);
+    int next = offset;
+    int count = 0;
+    for (; next < end; count++) {
+      int suffixLength = page[next] & 0xFF;
+      if (suffixLength > maxSuffixLength) {
+        break;
+      }
+      int sharedLength = length - suffixLength;
+      // Otherwise it shares the byte in which its predecessor is below the limit.
+      if (sharedLength <= matchLength) {
+        matchLength = matchSuffix(next + 1 - sharedLength, sharedLength, limit);
+        if (matchLength < 0) {
+          break;
+        }
+      }
+      copySuffix(next + 1, suffixLength);
+      next += 1 + suffixLength + valueLength;
+    }
+    offset = next;
+    valueOffset = next - valueLength;
+    return count;
   }
 
   /** Returns whether the next page starts with more records of the present key. */
@@ -163,9 +206,31 @@ public final class PageDecoder {
     return (header & SUFFIX_MASK) == SUFFIX_MASK ? (int) readVarLong() : header & SUFFIX_MASK;
   }
 
-  private void readSuffix(int suffixLength) {
-    System.arraycopy(data, offset, position.bytes, position.length - suffixLength, suffixLength);
-    offset += suffixLength;
+  /**
+   * Returns the length of the common prefix of {@code limit} and the position whose bytes from
+   * {@code start} on are at {@code origin + start}, or -1 unless that position is lower.
+   */
+  private int matchSuffix(int origin, int start, Position limit) {
+    int end = Math.min(position.length, limit.length);
+    for (int i = start; i < end; i++) {
+      if (data[origin + i] != limit.bytes[i]) {
+        return Byte.compareUnsigned(data[origin + i], limit.bytes[i]) < 0 ? i : -1;
+      }
+    }
+    return position.length < limit.length ? end : -1;
+  }
+
+  private void copySuffix(int start, int suffixLength) {
+    Position.copyPadded(data, start, position.bytes, position.length - suffixLength, suffixLength);
+  }
+
+  /** Returns the offset in {@link #getPageArray} that follows the present record. */
+  int getRecordEnd() {
+    return offset;
+  }
+
+  byte[] getPageArray() {
+    return data;
   }
 
   private long readVarLong() {

@@ -17,8 +17,11 @@ import java.util.Arrays;
  * records carry their total length, so that a search skips a key without decoding it.
  */
 final class PageEncoder {
-  /** An upper bound of the varints of a record or a key, and of the growth of the key's length. */
-  private static final int MAX_FIELD_BYTES = 48;
+  /**
+   * An upper bound of the varints of a record or a key, of the growth of the key's length, and of
+   * the padding.
+   */
+  private static final int MAX_FIELD_BYTES = 48 + Position.PADDING_BYTES;
 
   private static final int NO_KEY = -1;
 
@@ -45,7 +48,7 @@ final class PageEncoder {
     ensureCapacity(keyLength);
     writeVarLong(keyHash - hash);
     writeVarLong(keyLength);
-    System.arraycopy(key, 0, buffer, size, keyLength);
+    Position.copyPadded(key, 0, buffer, size, keyLength);
     size += keyLength + 1;
     recordsStart = size;
     hash = keyHash;
@@ -59,8 +62,7 @@ final class PageEncoder {
   void addRecord(
       Position next, long nextAttributes, long nextExpiry, byte[] value, int offset, int length) {
     ensureCapacity(next.length + length);
-    int mismatch = Arrays.mismatch(position.bytes, 0, position.length, next.bytes, 0, next.length);
-    int sharedLength = mismatch < 0 ? next.length : mismatch;
+    int sharedLength = position.countSharedBytes(next);
     int suffixLength = next.length - sharedLength;
     int headerOffset = size++;
     int header = Math.min(suffixLength, SUFFIX_MASK);
@@ -83,13 +85,13 @@ final class PageEncoder {
       writeVarLong(suffixLength);
     }
     buffer[headerOffset] = (byte) header;
-    System.arraycopy(next.bytes, sharedLength, position.bytes, sharedLength, suffixLength);
-    System.arraycopy(next.bytes, sharedLength, buffer, size, suffixLength);
+    Position.copyPadded(next.bytes, sharedLength, position.bytes, sharedLength, suffixLength);
+    Position.copyPadded(next.bytes, sharedLength, buffer, size, suffixLength);
     size += suffixLength;
     if ((attributes & EXPIRES) != 0) {
       writeExpiry(nextExpiry);
     }
-    System.arraycopy(value, offset, buffer, size, length);
+    Position.copyPadded(value, offset, buffer, size, length);
     size += length;
   }
 

@@ -14,7 +14,13 @@ public final class Position {
 
   static final int COLUMN_BYTES = 2;
 
-  byte[] bytes = new byte[24];
+  /** The spare bytes at the end of a target of {@link #copyPadded}. */
+  static final int PADDING_BYTES = 2 * Long.BYTES;
+
+  /** A position that follows all records of a key. It must not be changed. */
+  public static final Position KEY_END = new Position(MAX_COLUMN + 1, Bytes.wrap(new byte[1]));
+
+  byte[] bytes = new byte[24 + PADDING_BYTES];
   int length = COLUMN_BYTES;
 
   /** Creates the first position of a key. */
@@ -29,9 +35,15 @@ public final class Position {
     return new Position(column + 1, Bytes.EMPTY);
   }
 
-  /** Returns a position that follows all records of a key. */
-  public static Position createKeyEnd() {
-    return new Position(MAX_COLUMN + 1, Bytes.wrap(new byte[1]));
+  /** Copies bytes, and may overwrite the padding behind them. For a few, that beats a call. */
+  static void copyPadded(byte[] source, int start, byte[] target, int targetStart, int length) {
+    if (length <= PADDING_BYTES && start + PADDING_BYTES <= source.length) {
+      PageLayout.LONG.set(target, targetStart, (long) PageLayout.LONG.get(source, start));
+      PageLayout.LONG.set(
+          target, targetStart + Long.BYTES, (long) PageLayout.LONG.get(source, start + Long.BYTES));
+    } else {
+      System.arraycopy(source, start, target, targetStart, length);
+    }
   }
 
   public int getColumn() {
@@ -44,12 +56,28 @@ public final class Position {
   }
 
   public int compareWith(Position other) {
-    return Arrays.compareUnsigned(bytes, 0, length, other.bytes, 0, other.length);
+    int index = countSharedBytes(other);
+    return index == length || index == other.length
+        ? length - other.length
+        : Byte.compareUnsigned(bytes[index], other.bytes[index]);
+  }
+
+  /** Compares whole words, which the padding allows. */
+  int countSharedBytes(Position other) {
+    int end = Math.min(length, other.length);
+    for (int i = 0; i < end; i += Long.BYTES) {
+      long difference =
+          (long) PageLayout.LONG.get(bytes, i) ^ (long) PageLayout.LONG.get(other.bytes, i);
+      if (difference != 0) {
+        return Math.min(end, i + Long.numberOfTrailingZeros(difference) / Byte.SIZE);
+      }
+    }
+    return end;
   }
 
   public void copyFrom(Position other) {
     resize(other.length);
-    System.arraycopy(other.bytes, 0, bytes, 0, length);
+    copyPadded(other.bytes, 0, bytes, 0, length);
   }
 
   /** Moves to the least position above this one. */
@@ -62,7 +90,7 @@ public final class Position {
     resize(COLUMN_BYTES + subkeyLength);
     bytes[0] = (byte) (column >>> Byte.SIZE);
     bytes[1] = (byte) column;
-    System.arraycopy(subkey, offset, bytes, COLUMN_BYTES, subkeyLength);
+    copyPadded(subkey, offset, bytes, COLUMN_BYTES, subkeyLength);
   }
 
   void moveToKeyStart() {
@@ -73,8 +101,8 @@ public final class Position {
 
   /** Keeps the bytes below the old and the new length. */
   void resize(int newLength) {
-    if (newLength > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(newLength, 2 * bytes.length));
+    if (newLength + PADDING_BYTES > bytes.length) {
+      bytes = Arrays.copyOf(bytes, 2 * (newLength + PADDING_BYTES));
     }
     length = newLength;
   }

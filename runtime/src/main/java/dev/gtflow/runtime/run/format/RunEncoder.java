@@ -95,6 +95,22 @@ public final class RunEncoder {
     }
   }
 
+  /**
+   * Copies the records that {@link PageDecoder#skipSimilarRecords} skips, as many as fit into the
+   * page. The last record that was added must be the present put of {@code source}.
+   */
+  public void addSimilarPuts(PageDecoder source, Position limit) {
+    int start = source.getRecordEnd();
+    int count = source.skipSimilarRecords(limit, MAX_PAGE_FACTOR * pageBytes - page.getSize());
+    if (count > 0) {
+      int length = source.getRecordEnd() - start;
+      page.addEncodedRecords(source.getPageArray(), start, length, source.getPosition());
+      ColumnSummary.Builder column = getColumn(source.getPosition().getColumn());
+      column.putCount += count;
+      column.byteCount += length;
+    }
+  }
+
   public void addDeletion(Position position, boolean covers) {
     if (!isCovering || !covers) {
       ColumnSummary.Builder column = addTombstone(position, RecordKind.DELETE, covers);

@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 public final class RunWriter {
   public static final long NO_EXPIRY = PageLayout.NO_EXPIRY;
 
-  private static final Position KEY_END = Position.createKeyEnd();
-
   /** A finished run. */
   public record Result(RunDescriptor descriptor, ChunkedBytes content) {}
 
@@ -124,7 +122,7 @@ public final class RunWriter {
   /** Deletes all columns. It must precede the key's other writes. */
   public void deleteKey() {
     moveTo(0, Bytes.EMPTY.array(), 0, 0);
-    startRange(KEY_END);
+    startRange(Position.KEY_END);
   }
 
   /** Returns the run, or empty if it has no records. */
@@ -193,7 +191,7 @@ public final class RunWriter {
   }
 
   private void endKey() {
-    writeRangeBelow(KEY_END);
+    writeRangeBelow(Position.KEY_END);
     rangeState = RangeState.NONE;
   }
 }

@@ -46,7 +46,7 @@ public final class MergeCursor {
   private @Nullable RunCursor leader;
 
   /** The least position of the other cursors. The leader needs no comparison with them below it. */
-  private @Nullable Position leaderLimit;
+  private Position leaderLimit = Position.KEY_END;
 
   private boolean isCoveredByOthers;
   private PageDecoder record = new PageDecoder();
@@ -128,6 +128,14 @@ public final class MergeCursor {
     return coversSuccessors;
   }
 
+  /**
+   * Returns the position below which the present record's successors in its page are also the next
+   * records of the merge, so that the caller may move its decoder over them. Null if there is none.
+   */
+  public @Nullable Position findUncontestedLimit() {
+    return leader == null ? null : leaderLimit;
+  }
+
   /** Moves before the first record of the next key. */
   public Step tryNextKey() {
     if (isSingleKey && hasEnteredKey) {
@@ -155,8 +163,7 @@ public final class MergeCursor {
       if (!cursor.tryAdvance()) {
         return Step.BLOCKED;
       }
-      if (cursor.hasRecord
-          && (leaderLimit == null || cursor.decoder.getPosition().compareWith(leaderLimit) < 0)) {
+      if (cursor.hasRecord && cursor.decoder.getPosition().compareWith(leaderLimit) < 0) {
         acceptLeaderRecord();
         return Step.FOUND;
       }
@@ -238,7 +245,7 @@ public final class MergeCursor {
   private Step selectRecord() {
     RunCursor least = null;
     boolean isShared = false;
-    leaderLimit = null;
+    leaderLimit = Position.KEY_END;
     for (int i = 0; i < keyCursorCount; i++) {
       RunCursor cursor = keyCursors[i];
       if (!cursor.hasRecord) {
@@ -247,12 +254,12 @@ public final class MergeCursor {
       Position position = cursor.decoder.getPosition();
       int order = least == null ? -1 : position.compareWith(least.decoder.getPosition());
       if (order < 0) {
-        leaderLimit = least == null ? null : least.decoder.getPosition();
+        leaderLimit = least == null ? Position.KEY_END : least.decoder.getPosition();
         least = cursor;
         isShared = false;
       } else if (order == 0) {
         isShared = true;
-      } else if (leaderLimit == null || position.compareWith(leaderLimit) < 0) {
+      } else if (position.compareWith(leaderLimit) < 0) {
         leaderLimit = position;
       }
     }

@@ -22,8 +22,6 @@ final class RunCursor {
     ENDED
   }
 
-  private static final Position KEY_END = Position.createKeyEnd();
-
   final PageDecoder decoder = new PageDecoder();
   final PageSource source;
 
@@ -104,6 +102,7 @@ final class RunCursor {
       return false;
     }
     while (hasRecord && decoder.getPosition().compareWith(target) < 0) {
+      decoder.skipSimilarRecords(target, Integer.MAX_VALUE);
       if (!tryAdvance()) {
         return false;
       }
@@ -146,7 +145,7 @@ final class RunCursor {
   }
 
   private boolean tryNextKey() {
-    if (decoder.isKeyContinued() && !tryJumpWithinKey(KEY_END)) {
+    if (decoder.isKeyContinued() && !tryJumpWithinKey(Position.KEY_END)) {
       return false;
     }
     if (!decoder.nextKey()) {

@@ -113,7 +113,7 @@ public final class RunReader {
     return new EntryCursor(
         this,
         Address.createHashStart(range.start()),
-        Position.createKeyEnd(),
+        Position.KEY_END,
         from -> MergeCursor.openScan(references, from, range.end(), fetcher, blockBytes));
   }
 
@@ -187,6 +187,7 @@ public final class RunReader {
         return decoder.getKind() == RecordKind.RANGE_END ? Probe.UNMENTIONED : Probe.DECIDED;
       }
       isCovered = decoder.coversSuccessors();
+      decoder.skipSimilarRecords(lookup.address.position(), Integer.MAX_VALUE);
     }
     return isCovered ? Probe.DECIDED : Probe.UNMENTIONED;
   }
