@@ -216,6 +216,11 @@ final class Workload {
     inputs.forEach(ProducerInput::suspendInput);
   }
 
+  /** Replaces the random input by one line for each key, however large the backlog is. */
+  void addLineForEachKey() {
+    inputs.forEach(ProducerInput::finishInput);
+  }
+
   void resumeInput() {
     inputs.forEach(ProducerInput::resumeInput);
   }

@@ -37,6 +37,7 @@ class MessageLoadTest {
   private static final Duration PACKET_COST =
       Duration.ofNanos(1000 * Long.getLong("packetMicros", 170));
 
+  private static final int WARM_UP_SECONDS = 8;
   private static final int MEASURED_SECONDS = 4;
 
   private final Simulator simulator = new Simulator(Long.getLong("firstSeed", 1));
@@ -46,7 +47,7 @@ class MessageLoadTest {
   @Test
   void keepsPacketsAndConnectionsFewThroughAMassFailure() {
     workload.awaitCommand();
-    workload.runFor(Duration.ofSeconds(6));
+    runLoad(WARM_UP_SECONDS);
     double meanPacketRate = measureLoad("steady");
     finishInput("steady");
     assertThat(cluster.findController().orElseThrow().getNode().getControl().getRecentFailovers())
@@ -55,15 +56,12 @@ class MessageLoadTest {
     List<SimulatedNode> nodes = new ArrayList<>(cluster.getServers());
     Collections.shuffle(nodes, new Random(1));
     List<SimulatedNode> victims = nodes.subList(0, MACHINE_COUNT * 45 / 100);
-    workload.resumeInput();
-    workload.runFor(Duration.ofSeconds(1));
+    runLoad(1);
     victims.forEach(node -> node.getProcess().pause());
     finishInput("45% silent");
-    workload.resumeInput();
     measureLoad("45% silent");
     victims.forEach(node -> node.getProcess().resume());
     finishInput("returned");
-    workload.resumeInput();
     measureLoad("returned");
 
     // A direct commit alone takes four packets for each member, several times a second.
@@ -79,7 +77,7 @@ class MessageLoadTest {
         new ClusterShape(
             MACHINE_COUNT,
             0,
-            MACHINE_COUNT / Integer.getInteger("machinesPerPartition", 3),
+            MACHINE_COUNT / Integer.getInteger("machinesPerPartition", 4),
             true,
             ControlSettings.DEFAULT_FAILURE_TIMEOUT,
             StorageSettings.DEFAULT.withJournalFileBytes(1 << 20),
@@ -88,6 +86,14 @@ class MessageLoadTest {
             SinkSettings.DEFAULT,
             /* hasHotStandbys= */ false,
             TOPOLOGY));
+  }
+
+  /** Gives nearly every task input for each tick. */
+  private void runLoad(int seconds) {
+    for (int tick = 0; tick < 4 * seconds; tick++) {
+      workload.addLineForEachKey();
+      workload.runFor(Duration.ofMillis(250));
+    }
   }
 
   private void finishInput(String phase) {
@@ -101,7 +107,7 @@ class MessageLoadTest {
   private double measureLoad(String phase) {
     long[] packetCounts = countPackets();
     Map<String, Double> totals = sumCounters();
-    workload.runFor(Duration.ofSeconds(MEASURED_SECONDS));
+    runLoad(MEASURED_SECONDS);
     long[] rates = countPackets();
     for (int index = 0; index < rates.length; index++) {
       rates[index] = (rates[index] - packetCounts[index]) / MEASURED_SECONDS;
