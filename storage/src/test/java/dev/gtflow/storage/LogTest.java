@@ -253,6 +253,28 @@ class LogTest {
   }
 
   @Test
+  void nextEntryConfirmsTheOwnershipOfABusyLogInALargeCluster() {
+    cluster = TestCluster.startCluster(1, 64, TestCluster.SMALL_FILES);
+    Log log = openLog(0);
+    appendEntries(log, 3);
+    CompletableFuture<Void> earlierAppend = log.append(Bytes.EMPTY);
+
+    CompletableFuture<Void> confirmation = log.confirmOwnership();
+    cluster.simulator.runFor(Duration.ofMillis(200));
+    assertThat(earlierAppend).isDone();
+    assertThat(confirmation).isNotDone();
+    long frameCount = getServer(0).getProcess().getFrameCount();
+    log.append(Bytes.EMPTY);
+    cluster.simulator.runFor(Duration.ofMillis(100));
+    assertThat(confirmation).isDone();
+    assertThat(getServer(0).getProcess().getFrameCount() - frameCount).isEqualTo(2 * 62);
+
+    confirmation = log.confirmOwnership();
+    cluster.simulator.runFor(Duration.ofMillis(600));
+    assertThat(confirmation).as("without a next entry").isDone();
+  }
+
+  @Test
   void trimsWithoutMetadataWrites() {
     Log log = openLog(0);
     for (int round = 0; round < 50; round++) {

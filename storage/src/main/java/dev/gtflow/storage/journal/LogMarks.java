@@ -23,6 +23,9 @@ public record LogMarks(long epoch, long durableIndex, long trimIndex, long delet
 
   /** Returns whether no component of {@code other} is higher. */
   public boolean includesMarks(LogMarks other) {
-    return mergeWith(other).equals(this);
+    return epoch >= other.epoch
+        && durableIndex >= other.durableIndex
+        && trimIndex >= other.trimIndex
+        && deleteIndex >= other.deleteIndex;
   }
 }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -51,6 +52,10 @@ final class ShardIndex {
 
   private final Map<LogId, LogMarks> marksByLog = new LinkedHashMap<>();
   private final NavigableMap<SegmentId, NavigableMap<Long, Entry>> segments = new TreeMap<>();
+
+  /** The same maps. Each shard takes three look-ups, which among hundreds of logs a tree slows. */
+  private final Map<SegmentId, NavigableMap<Long, Entry>> hashedSegments = new HashMap<>();
+
   private final NavigableMap<Long, FileUsage> files = new TreeMap<>();
   private final UnreadableShards unreadableShards = new UnreadableShards();
   private final NavigableSet<Long> corruptFileIds = new TreeSet<>();
@@ -156,13 +161,14 @@ final class ShardIndex {
   }
 
   private void removeEntries(SegmentId segment, long startIndex, long endIndex) {
-    NavigableMap<Long, Entry> entries = segments.get(segment);
+    NavigableMap<Long, Entry> entries = hashedSegments.get(segment);
     if (entries != null) {
       Collection<Entry> deleted = entries.subMap(startIndex, endIndex).values();
       deleted.forEach(this::releaseEntry);
       deleted.clear();
       if (entries.isEmpty()) {
         segments.remove(segment);
+        hashedSegments.remove(segment);
       }
     }
   }
@@ -331,7 +337,7 @@ final class ShardIndex {
   }
 
   private NavigableMap<Long, Entry> getEntries(SegmentId segment) {
-    return segments.getOrDefault(segment, Collections.emptyNavigableMap());
+    return hashedSegments.getOrDefault(segment, Collections.emptyNavigableMap());
   }
 
   private void applyMarks(LogId log, LogMarks marks) {
@@ -360,8 +366,9 @@ final class ShardIndex {
     shardCount++;
     unreadableShards.removeShards(header.segment(), header.index(), header.index() + 1);
     Entry previous =
-        segments
-            .computeIfAbsent(header.segment(), id -> new TreeMap<>())
+        hashedSegments
+            .computeIfAbsent(
+                header.segment(), id -> segments.computeIfAbsent(id, unused -> new TreeMap<>()))
             .put(header.index(), entry);
     if (previous != null) {
       releaseEntry(previous);

@@ -42,6 +42,7 @@ final class StripedLog implements Log, SegmentWriter.Listener {
   private final Consumer<StripedLog> onClosed;
   private final OwnedSegments segmentList;
   private final OwnershipConfirmer confirmer;
+  private final ConfirmationDeferrer deferrer;
   private final LogMaintenance maintenance;
   private final LogReader reader;
   private final TrimNotifier trimNotifier;
@@ -71,6 +72,7 @@ final class StripedLog implements Log, SegmentWriter.Listener {
     segmentList = new OwnedSegments(context, id, epoch, this::handlePublication, this::fence);
     timer = new TakeoverTimer(context, id);
     confirmer = new OwnershipConfirmer(context, this);
+    deferrer = new ConfirmationDeferrer(context);
     maintenance = new LogMaintenance(context, this, segmentList);
     trimNotifier = new TrimNotifier(context, maintenance::scheduleReview);
     reader = new LogReader(context.loop(), this, segmentList);
@@ -144,12 +146,14 @@ final class StripedLog implements Log, SegmentWriter.Listener {
 
   @Override
   public CompletableFuture<Void> confirmOwnership() {
-    return confirmer.requestConfirmation();
+    return deferrer.confirmOwnership(
+        getEndIndex(), /* isQuery= */ false, confirmer::requestConfirmation);
   }
 
   @Override
   public CompletableFuture<Void> confirmOwnershipForQuery() {
-    return confirmer.requestQueryConfirmation();
+    return deferrer.confirmOwnership(
+        getEndIndex(), /* isQuery= */ true, confirmer::requestQueryConfirmation);
   }
 
   @Override
@@ -210,6 +214,7 @@ final class StripedLog implements Log, SegmentWriter.Listener {
       durableIndex++;
       recordConfirmedMarks(entry.marks());
       entry.durable().complete(null);
+      deferrer.recordDurableIndex(durableIndex);
     }
     if (!opened.isDone()) {
       timer.endPhase(TakeoverTimer.Phase.PUBLISH);
