@@ -12,6 +12,7 @@ import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.runtime.checkpoint.CheckpointPage;
 import dev.gtflow.runtime.monitor.TaskStatus;
 import dev.gtflow.runtime.node.NodeServices;
+import dev.gtflow.runtime.run.manifest.RunLocation;
 import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.task.GetWatermark;
@@ -19,7 +20,9 @@ import dev.gtflow.runtime.task.HostPort;
 import dev.gtflow.runtime.task.WatermarkAges;
 import dev.gtflow.storage.Log;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -39,6 +42,7 @@ final class TaskResources implements HostPort {
   private final Consumer<String> onOwnershipLost;
   private final List<LogId> logIds = new ArrayList<>();
   private final List<Log> openLogs = new ArrayList<>();
+  private final Map<LogId, CompletableFuture<Log>> stateLogs = new HashMap<>();
 
   /** Present if the task started as a {@link Standby}. */
   private final @Nullable LogFollower follower;
@@ -112,6 +116,33 @@ final class TaskResources implements HostPort {
   @Override
   public CompletableFuture<Log> openLog(LogId id) {
     mainLoop.checkCurrentThread();
+    if (id.kind() == LogId.Kind.STATE) {
+      return stateLogs.computeIfAbsent(id, this::startOpening);
+    }
+    CompletableFuture<Log> opening = startOpening(id);
+    if (id.kind() == LogId.Kind.CHECKPOINT) {
+      Futures.reportFailure(opening.thenRun(this::openStateLogs));
+    }
+    return opening;
+  }
+
+  /**
+   * Only an open log is repaired or backed up, also while the task runs no code. The successors of
+   * a retired task have copied its state, so its runs are deleted.
+   */
+  private void openStateLogs() {
+    for (int level = 0; level < RunLocation.Logged.LEVEL_COUNT && !isClosed; level++) {
+      LogId id = RunLocation.Logged.createLogId(spec.id(), level);
+      if (services.logService().exists(id)) {
+        CompletableFuture<Log> opening = openLog(id);
+        if (spec.isRetired()) {
+          Futures.reportFailure(opening.thenAccept(log -> log.trim(log.getDurableIndex())));
+        }
+      }
+    }
+  }
+
+  private CompletableFuture<Log> startOpening(LogId id) {
     logIds.add(id);
     boolean isCheckpointLog = id.kind() == LogId.Kind.CHECKPOINT;
     Runnable onFenced = () -> onOwnershipLost.accept(describeFencing(id));

@@ -187,6 +187,10 @@ final class ModelTask {
         return;
       }
       previous = actual.get().getKey();
+      if (random.nextInt(50) == 0) {
+        cursor.skipKey();
+        previous = new Cell(previous.key(), Integer.MAX_VALUE, Bytes.EMPTY);
+      }
       betweenEntries.run();
     }
   }

@@ -28,6 +28,7 @@ public final class EntryCursor {
   private long version;
   private State state = State.BEFORE_KEY;
   private boolean hasEntry;
+  private boolean isKeySkipped;
 
   EntryCursor(
       RunReader reader, Address start, Position end, Function<Address, MergeCursor> opener) {
@@ -45,6 +46,7 @@ public final class EntryCursor {
       reopenMerge();
     }
     hasEntry = false;
+    isKeySkipped = false;
     while (!hasEntry && state != State.ENDED) {
       Step step = state == State.IN_KEY ? merge.tryNextRecord() : merge.tryNextKey();
       if (step == Step.BLOCKED) {
@@ -58,6 +60,12 @@ public final class EntryCursor {
       }
     }
     return hasEntry;
+  }
+
+  /** Makes {@link #next} continue with the next key, without reading the rest of this one. */
+  public void skipKey() {
+    state = State.BEFORE_KEY;
+    isKeySkipped = true;
   }
 
   public int getHash() {
@@ -95,7 +103,7 @@ public final class EntryCursor {
     if (hasEntry) {
       PageDecoder record = merge.getRecord();
       Position position = new Position();
-      position.copyFrom(record.getPosition());
+      position.copyFrom(isKeySkipped ? Position.KEY_END : record.getPosition());
       position.moveToSuccessor();
       start = new Address(record.getHash(), record.getKey(), position);
     }

@@ -10,11 +10,26 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads bytes of runs from their logs. Thread-safe; futures complete on any thread. */
 public final class RunFetcher {
   /** A range of a run that is in a log. */
   record Span(Run run, long offset, int length) {
+    // The generated method would compute the run's identity hash code in each look-up.
+    @Override
+    public int hashCode() {
+      return Long.hashCode(offset);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Span that
+          && offset == that.offset
+          && length == that.length
+          && run.equals(that.run);
+    }
+
     boolean matchesChecksum(Bytes page) {
       return PageLayout.isIntact(page, run.getDescriptor().id(), offset);
     }
