@@ -15,7 +15,7 @@ class StaleCursorTest {
   @Test
   void refusesACursorAfterARedeployAndOnANewCluster(@TempDir Path directory) throws Exception {
     InstalledProduct product = new InstalledProduct(directory);
-    Files.writeString(product.resolvePath("input"), "invalid");
+    Files.writeString(product.resolvePath("input"), "invalid\n");
     try {
       startCluster(product);
       deployAndSend(product);
