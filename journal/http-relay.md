@@ -15,6 +15,8 @@ checkpointed before other records take their positions. Repeats are verified by 
 There are two costs. A 200 waits for all of the producer's earlier records, because a client may discard everything below `nextSequence`.
 And a client that loses an unanswered body while its relay fails needs a new id, as a Java producer does.
 
+Since format level 4, the relay logs only each request's hash ranges; see [producer-sequences.md](producer-sequences.md#the-http-relay).
+
 ## Measurements
 
 Single runs with exact output: three servers on three cores of an 8-core AMD EPYC virtual machine, 100 gateways, 1.5 million events/s, no TLS.

@@ -1,5 +1,7 @@
 # Resuming the Kafka source without a replay
 
+Format level 4 replaced intents with the third option below; see [producer-sequences.md](producer-sequences.md#kafka).
+
 ## Problem
 
 The connector saved its position once a second. After a restart it sent the same records again, and the source recognized them by count

@@ -10,6 +10,8 @@ figures from the same row or table compare.
 
 ## Positions
 
+Format level 4 replaced this choice with the first option; see [producer-sequences.md](producer-sequences.md).
+
 | Option | Verdict |
 |---|---|
 | One counter per producer, sent with each record | Not built. A checkpoint can fall inside a batch, so every record would need its number on the wire |

@@ -48,9 +48,9 @@ check_mutation snapshot_omits_positions InboundChannel \
 check_mutation trim_before_snapshot_is_durable Checkpointer \
   'durabilityActions.add(() -> log.trim(trimIndex));' 'log.trim(trimIndex);'
 check_mutation source_acknowledges_before_durable ProducerTable \
-  'return new CheckpointSection(' 'markDurable(written, writtenPositions); if (true) return new CheckpointSection(SectionFormat.encode(Section.class, new Section(rows, uptimeMinutes, buckets, positions.toBytes()), featureLevel.getAsInt()), () -> {}); return new CheckpointSection('
+  'return new CheckpointSection(' 'markDurable(written, writtenPositions); if (true) return new CheckpointSection(SectionFormat.encode(Section.class, new Section(rows, uptimeMinutes, buckets, positions.toBytes(), inheritedEpoch), featureLevel.getAsInt()), () -> {}); return new CheckpointSection('
 check_mutation source_checkpoints_queued_input ProducerTable \
-  'entry.registration, entry.processed,' 'entry.registration, entry.received,'
+  'IngestItems.writePosition(positions, entry.processed);' 'IngestItems.writePosition(positions, entry.received);'
 check_mutation source_does_not_deduplicate SourceReceiver \
   'return Optional.of(Code.PROGRESS);' 'if (!batch.records().isEmpty()) queue.submit(batch.records(), (slice, count, isLast) -> {}); return Optional.of(Code.PROGRESS);'
 check_mutation snapshot_omits_producers ProducerTable \

@@ -1,14 +1,17 @@
 package dev.gtflow.client;
 
+import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.client.producer.PartitioningProducer;
 import dev.gtflow.client.producer.ProducerSettings;
 import dev.gtflow.client.producer.SequencePrefix;
 import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.StreamPosition;
-import java.util.BitSet;
+import dev.gtflow.protocol.net.RequestException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
@@ -54,12 +57,6 @@ public final class AsyncProducer extends PartitioningProducer {
         : createToken(getAcknowledgedPrefix());
   }
 
-  public Optional<StoredRecords> findStoredRecords(int[] routingHashes) {
-    BitSet indexes = new BitSet();
-    return markStoredRecords(routingHashes, indexes)
-        .map(prefix -> new StoredRecords(indexes, createToken(prefix)));
-  }
-
   /**
    * A token that another restore of the backup created ends at the cut of at least one partition,
    * and contradicts none. Any other job's token is refused.
@@ -76,10 +73,25 @@ public final class AsyncProducer extends PartitioningProducer {
   }
 
   private boolean matchesProbes(ResumeToken token, Map<TaskId, ProducerRequest.Response> probes) {
+    if (token.coverage().isPresent()) {
+      return endsAtStoredPosition(token.recordCount(), token.coverage().get(), probes);
+    }
+    Map<TaskId, StreamPosition> storedPositions = new HashMap<>();
+    probes
+        .values()
+        .forEach(
+            probe ->
+                probe
+                    .inherited()
+                    .counted()
+                    .forEach(
+                        counted ->
+                            storedPositions.put(
+                                new TaskId(token.jobId(), counted.groupId(), counted.partition()),
+                                counted.position())));
     boolean hasEqualPosition = false;
     for (Map.Entry<TaskId, StreamPosition> entry : token.positions().entrySet()) {
-      ProducerRequest.Response probe = probes.get(entry.getKey().withJobId(routes.getJobId()));
-      StreamPosition stored = probe == null ? StreamPosition.START : probe.position();
+      StreamPosition stored = storedPositions.getOrDefault(entry.getKey(), StreamPosition.START);
       if (stored.equals(entry.getValue())) {
         hasEqualPosition |= stored.recordCount() > 0;
       } else if (stored.recordCount() <= entry.getValue().recordCount()) {
@@ -102,7 +114,8 @@ public final class AsyncProducer extends PartitioningProducer {
         sourceName,
         getProducerId(),
         prefix.recordCount(),
-        prefix.positions());
+        prefix.countedPositions(),
+        prefix.coverage());
   }
 
   /**
@@ -111,14 +124,27 @@ public final class AsyncProducer extends PartitioningProducer {
    */
   private static boolean mayDescribeBackup(
       ResumeToken token, RouteWatcher routes, String sourceName) {
-    int lastGroupId =
-        token.positions().keySet().stream()
-            .mapToInt(TaskId::groupId)
-            .max()
-            .orElse(Integer.MAX_VALUE);
+    int lastGroupId = token.streamGroupIds().max().orElse(Integer.MAX_VALUE);
     return routes.findOrigin(token.clusterId(), token.jobId()).isPresent()
         || (token.sourceName().equals(sourceName)
             && routes.getOrigins().stream().anyMatch(origin -> lastGroupId < origin.nextGroupId()));
+  }
+
+  private static void checkToken(ResumeToken token, RouteWatcher routes, String sourceName) {
+    if (!mayDescribeBackup(token, routes, sourceName)) {
+      token.checkSource(routes.getClusterId(), routes.getJobId(), sourceName);
+    }
+    JobEndpoints.Endpoint source = routes.getSource(sourceName);
+    if (token
+        .coverage()
+        .filter(coverage -> !source.hasGroup(coverage.sourceGroupId()))
+        .isPresent()) {
+      throw new RequestException(
+          ProducerErrors.POSITION_AHEAD,
+          "the resume token is for a source \""
+              + sourceName
+              + "\" that was removed, or that this job has not had");
+    }
   }
 
   private static ProducerSettings createSettings(ProducerOptions options, String sourceName) {
@@ -126,17 +152,15 @@ public final class AsyncProducer extends PartitioningProducer {
     return new ProducerSettings(
         options.producerId(),
         start
-            .map(token -> new SequencePrefix(token.recordCount(), token.positions()))
+            .map(
+                token ->
+                    new SequencePrefix(token.recordCount(), token.positions(), token.coverage()))
             .orElse(SequencePrefix.EMPTY),
-        routes ->
-            start
-                .filter(token -> !mayDescribeBackup(token, routes, sourceName))
-                .ifPresent(
-                    token ->
-                        token.checkSource(routes.getClusterId(), routes.getJobId(), sourceName)),
+        routes -> start.ifPresent(token -> checkToken(token, routes, sourceName)),
         options.linger(),
         options.bufferBytes(),
         options.acknowledgmentListener(),
-        options.isCompressed());
+        options.isCompressed(),
+        options.hasOwnSequences());
   }
 }

@@ -209,7 +209,7 @@ public final class GtflowClient implements AutoCloseable {
         routes -> {
           int firstGroupId = routes.getSource(token.sourceName()).generations().get(0).groupId();
           return CompletableFuture.completedFuture(
-              token.positions().keySet().stream().anyMatch(task -> task.groupId() < firstGroupId));
+              token.streamGroupIds().anyMatch(groupId -> groupId < firstGroupId));
         });
   }
 

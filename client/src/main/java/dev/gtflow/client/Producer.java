@@ -17,8 +17,6 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.WireWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;
@@ -42,6 +40,7 @@ public final class Producer implements AutoCloseable {
   /** From this linger on, there are so many producers that reading their batches takes a while. */
   private static final long MIN_SPREAD_LINGER_NANOS = MILLISECONDS.toNanos(250);
 
+  private static final long NEXT_SEQUENCE = -1;
   private static final int SPREAD_SLOT_COUNT = 3;
   private static final long SPREAD_SLOT_MILLIS = 35;
 
@@ -55,12 +54,15 @@ public final class Producer implements AutoCloseable {
   private final long spreadMillis =
       ThreadLocalRandom.current().nextInt(SPREAD_SLOT_COUNT) * SPREAD_SLOT_MILLIS;
   private final boolean isWide;
+  private final boolean hasOwnSequences;
   private final int handoverBytes;
   private final long previouslyStoredCount;
   private final Object lock = new Object();
 
   // Guarded by lock.
   private RecordBuffer buffer = new RecordBuffer();
+  private long minSequence;
+  private int lastTag;
   private long handoverCount;
   private boolean isHandoverDue;
   private long lingerNanos;
@@ -87,6 +89,8 @@ public final class Producer implements AutoCloseable {
             ? ThreadLocal.withInitial(() -> rule.createLineEncoder().orElseThrow())
             : null;
     previouslyStoredCount = producer.getOverlapCount();
+    hasOwnSequences = options.hasOwnSequences();
+    minSequence = producer.getAcknowledgedCount();
     isWide = producer.hasWideFanOut();
     int maxHandoverBytes = isWide ? MAX_WIDE_HANDOVER_BYTES : MAX_HANDOVER_BYTES;
     handoverBytes = (int) Math.max(1, Math.min(maxHandoverBytes, options.bufferBytes() / 4));
@@ -108,16 +112,6 @@ public final class Producer implements AutoCloseable {
     return source.acceptsLines();
   }
 
-  /** Returns whether the source partitions records by a key, rather than by their index. */
-  public boolean hasKey() {
-    return source.keyRule().kind() != SourceKeyRule.Kind.NONE;
-  }
-
-  /** Returns the partitions that took new records when this producer was opened. */
-  public JobEndpoints.Generation getGeneration() {
-    return source.getCurrentGeneration();
-  }
-
   /** Returns how a line names its event-time producer, if the job follows such producers' marks. */
   public Optional<SourceKeyRule> findEventTimeProducerRule() {
     return Optional.of(source.keyRule()).filter(rule -> source.isKeyEventTimeProducer());
@@ -128,41 +122,34 @@ public final class Producer implements AutoCloseable {
     return source.keyRule().format();
   }
 
-  /** Returns how many records after the resume point earlier instances had stored. */
+  /**
+   * Returns how many records after the resume point earlier instances had stored, or at least begun
+   * to.
+   */
   public long getPreviouslyStoredCount() {
     return previouslyStoredCount;
   }
 
-  /** Returns the hash that selects the partition of an encoded record. */
-  public int computeRoutingHash(byte[] record) {
-    return keyExtractor.computeRoutingHash(record, 0, record.length);
-  }
-
   /**
-   * Returns the hash that selects the partition of the record with {@code index}, without a key.
+   * Returns the furthest position of any hash range when this producer was opened. With {@link
+   * #sendNumbered}, it has the number after one record, and that record's tag.
    */
-  public int computeUnkeyedHash(long index) {
-    return producer.computeUnkeyedHash(index);
+  public StreamPosition getLatestStoredPosition() {
+    return bridge.compute(loop, () -> producer.getLatestStoredPosition().getSentPrefix());
   }
 
-  /** Returns the position that a partition has once it has also stored {@code record}. */
-  public StreamPosition advancePosition(StreamPosition position, byte[] record) {
-    Text line = Text.wrap(record, 0, record.length);
-    Text encoded = lineEncoders == null ? line : lineEncoders.get().encodeLine(line);
-    WireWriter batch = new WireWriter();
-    batch.writeBytes(new Bytes(encoded.getArray(), encoded.getOffset(), encoded.getLength()));
-    return position.advance(batch.toBytes(), 1);
+  /** Returns a number below which the source had all records when this producer was opened. */
+  public long getLowestStoredSequence() {
+    return bridge.compute(loop, producer::getLowestStoredSequence);
   }
 
-  /**
-   * For a caller that cannot repeat its input, but has saved the {@linkplain #computeRoutingHash
-   * routing hash} of each record before sending it. Call it before sending anything.
-   *
-   * @param routingHashes of the records after the resume token, in order
-   * @return empty if other records are stored too
-   */
-  public Optional<StoredRecords> findStoredRecords(int[] routingHashes) {
-    return bridge.compute(loop, () -> producer.findStoredRecords(routingHashes));
+  /** For a caller with its own numbers that continues a position of format level 3 or lower. */
+  public CountedRepeat createCountedRepeat() {
+    return bridge.compute(
+        loop,
+        () ->
+            new CountedRepeat(
+                source.keyRule(), producer.getResumeToken(), producer.createCountedOverlap()));
   }
 
   /**
@@ -196,13 +183,37 @@ public final class Producer implements AutoCloseable {
 
   /** Sends one encoded record; for a source of text, a line without its terminator. */
   public void send(byte[] record, int offset, int length) {
+    sendRecord(record, offset, length, NEXT_SEQUENCE, 0);
+  }
+
+  /**
+   * Sends one encoded record of a producer {@linkplain ProducerOptions#withOwnSequences with its
+   * own numbers}.
+   *
+   * @param sequence above the previous record's, and at least the resume token's record count
+   * @param tag any value that {@link #getLatestStoredPosition} should return with this record
+   */
+  public void sendNumbered(long sequence, int tag, byte[] record) {
+    if (sequence < 0 || sequence == Long.MAX_VALUE) {
+      throw new IllegalArgumentException("sequence " + sequence + " must be from 0 to 2^63 - 2");
+    }
+    sendRecord(record, 0, record.length, sequence, tag);
+  }
+
+  private void sendRecord(byte[] record, int offset, int length, long sequence, int tag) {
     typeChecker.checkEncodedRecord(record, offset, length);
     if (!hasCheckedFirstRecord) {
       typeChecker.checkFirstRecord(Text.wrap(record, offset, length));
       hasCheckedFirstRecord = true;
     }
     if (lineEncoders == null) {
-      addRecord(keyExtractor.computeRoutingHash(record, offset, length), record, offset, length);
+      addRecord(
+          keyExtractor.computeRoutingHash(record, offset, length),
+          record,
+          offset,
+          length,
+          sequence,
+          tag);
       return;
     }
     LineEncoder encoder = lineEncoders.get();
@@ -212,7 +223,9 @@ public final class Producer implements AutoCloseable {
         Partitioner.computeRoutingHash(key.getArray(), key.getOffset(), key.getLength()),
         encoded.getArray(),
         encoded.getOffset(),
-        encoded.getLength());
+        encoded.getLength(),
+        sequence,
+        tag);
   }
 
   /** Sends one value to a source whose producers supply the key. */
@@ -222,7 +235,12 @@ public final class Producer implements AutoCloseable {
     byte[] keyBytes = keyCodec.encode(key);
     byte[] record = Codecs.normalize(codec).encode(value);
     addRecord(
-        Partitioner.computeRoutingHash(keyBytes, 0, keyBytes.length), record, 0, record.length);
+        Partitioner.computeRoutingHash(keyBytes, 0, keyBytes.length),
+        record,
+        0,
+        record.length,
+        NEXT_SEQUENCE,
+        0);
   }
 
   /**
@@ -327,12 +345,26 @@ public final class Producer implements AutoCloseable {
         .join();
   }
 
-  private void addRecord(int routingHash, byte[] record, int offset, int length) {
+  private void addRecord(
+      int routingHash, byte[] record, int offset, int length, long sequence, int tag) {
+    if (hasOwnSequences == (sequence == NEXT_SEQUENCE)) {
+      throw new IllegalStateException(
+          "use sendNumbered exactly if the options have withOwnSequences");
+    }
     synchronized (lock) {
       while (failure != null || buffer.getByteCount() >= handoverBytes) {
         waitForHandover();
       }
+      if (hasOwnSequences && sequence < minSequence) {
+        throw new IllegalArgumentException(
+            "sequence " + sequence + " must be at least " + minSequence);
+      }
       buffer.addRecord(routingHash, record, offset, length);
+      if (hasOwnSequences) {
+        buffer.setLastSequence(sequence);
+        minSequence = sequence + 1;
+        lastTag = tag;
+      }
       if (buffer.getByteCount() >= handoverBytes) {
         loop.execute(this::requestHandover);
       } else if (buffer.getRecordCount() == 1) {
@@ -377,11 +409,13 @@ public final class Producer implements AutoCloseable {
 
   private void handOverIfDue() {
     RecordBuffer records;
+    int tag;
     synchronized (lock) {
       if (!isHandoverDue || !producer.hasCapacity()) {
         return;
       }
       records = buffer;
+      tag = lastTag;
       buffer = spareBuffer;
       isHandoverDue = false;
       handoverCount++;
@@ -389,7 +423,7 @@ public final class Producer implements AutoCloseable {
       lingerNanos = producer.computeLingerNanos();
       lock.notifyAll();
     }
-    producer.append(records);
+    producer.append(records, tag);
     records.clear();
     spareBuffer = records;
   }

@@ -24,7 +24,8 @@ public record ProducerOptions(
     Optional<Duration> linger,
     long bufferBytes,
     LongConsumer acknowledgmentListener,
-    boolean isCompressed) {
+    boolean isCompressed,
+    boolean hasOwnSequences) {
   /** No producer id, and a buffer of 256 MiB or a quarter of the heap, whichever is less. */
   public static final ProducerOptions DEFAULT =
       new ProducerOptions(
@@ -48,9 +49,25 @@ public record ProducerOptions(
     }
   }
 
+  public ProducerOptions(
+      Optional<String> producerId,
+      Optional<ResumeToken> resumeToken,
+      Optional<Duration> linger,
+      long bufferBytes,
+      LongConsumer acknowledgmentListener,
+      boolean isCompressed) {
+    this(producerId, resumeToken, linger, bufferBytes, acknowledgmentListener, isCompressed, false);
+  }
+
   public ProducerOptions withProducerId(String id) {
     return new ProducerOptions(
-        Optional.of(id), resumeToken, linger, bufferBytes, acknowledgmentListener, isCompressed);
+        Optional.of(id),
+        resumeToken,
+        linger,
+        bufferBytes,
+        acknowledgmentListener,
+        isCompressed,
+        hasOwnSequences);
   }
 
   /** Also sets the producer id to the token's, if none is set. */
@@ -61,7 +78,8 @@ public record ProducerOptions(
         linger,
         bufferBytes,
         acknowledgmentListener,
-        isCompressed);
+        isCompressed,
+        hasOwnSequences);
   }
 
   public ProducerOptions withLinger(Duration duration) {
@@ -71,17 +89,24 @@ public record ProducerOptions(
         Optional.of(duration),
         bufferBytes,
         acknowledgmentListener,
-        isCompressed);
+        isCompressed,
+        hasOwnSequences);
   }
 
   public ProducerOptions withBufferBytes(long byteCount) {
     return new ProducerOptions(
-        producerId, resumeToken, linger, byteCount, acknowledgmentListener, isCompressed);
+        producerId,
+        resumeToken,
+        linger,
+        byteCount,
+        acknowledgmentListener,
+        isCompressed,
+        hasOwnSequences);
   }
 
   public ProducerOptions withAcknowledgmentListener(LongConsumer listener) {
     return new ProducerOptions(
-        producerId, resumeToken, linger, bufferBytes, listener, isCompressed);
+        producerId, resumeToken, linger, bufferBytes, listener, isCompressed, hasOwnSequences);
   }
 
   /**
@@ -91,6 +116,22 @@ public record ProducerOptions(
    */
   public ProducerOptions withCompression() {
     return new ProducerOptions(
-        producerId, resumeToken, linger, bufferBytes, acknowledgmentListener, true);
+        producerId,
+        resumeToken,
+        linger,
+        bufferBytes,
+        acknowledgmentListener,
+        true,
+        hasOwnSequences);
+  }
+
+  /**
+   * For input that has numbers of its own and may lose records before it is repeated, such as a
+   * compacted log. Send it with {@link Producer#sendNumbered}. A repeat is then recognized by its
+   * number alone, and is not compared.
+   */
+  public ProducerOptions withOwnSequences() {
+    return new ProducerOptions(
+        producerId, resumeToken, linger, bufferBytes, acknowledgmentListener, isCompressed, true);
   }
 }

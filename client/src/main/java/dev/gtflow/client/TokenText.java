@@ -1,6 +1,7 @@
 package dev.gtflow.client;
 
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.MalformedDataException;
 import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.protocol.wire.WireReader;
@@ -14,9 +15,13 @@ final class TokenText {
   private TokenText() {}
 
   static <T> String encode(Class<T> type, int formatVersion, T value) {
+    return encode(type, formatVersion, FormatLevel.BASE, value);
+  }
+
+  static <T> String encode(Class<T> type, int formatVersion, int level, T value) {
     WireWriter writer = new WireWriter();
     writer.writeByte(formatVersion);
-    WireFormat.of(type).write(writer, value);
+    WireFormat.of(type).write(writer, value, level);
     writer.writeFixedInt(writer.toBytes().computeChecksum());
     return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toBytes().toArray());
   }

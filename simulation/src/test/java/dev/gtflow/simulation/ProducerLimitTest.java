@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** The remedies at a source's limits, which are 2 open and 100 archived ids here. */
+/** A source's limits, which are 2 open and 100 archived ids here. */
 class ProducerLimitTest {
   private final Simulator simulator = new Simulator(1);
   private final DeployedJob job =
@@ -33,18 +33,17 @@ class ProducerLimitTest {
       job.getCluster().connect(job.getCluster().startClient(Permission.PRODUCE));
 
   @Test
-  void repartitioningAdmitsNewIdsAndKeepsThePositionsOfAFullArchive() {
-    for (int index = 0; index < 102; index++) {
+  void repartitioningKeepsThePositionsOfAFullArchive() {
+    for (int index = 0; index < 101; index++) {
       sendId("id-" + index);
     }
-    assertThatThrownBy(() -> sendId("new")).hasMessageContaining("100 archived");
-
+    simulator.await(job.startRepartition(Optional.of(3), Map.of()), DeployedJob.TIMEOUT);
     simulator.await(job.startRepartition(Optional.of(2), Map.of()), DeployedJob.TIMEOUT);
-    sendId("new");
     sendId("id-0");
-    sendId("id-101");
+    sendId("id-100");
 
-    assertThat(job.readSink("out", Codecs.STRING)).hasSize(103).doesNotHaveDuplicates();
+    assertThat(job.readSink("out", Codecs.STRING)).hasSize(101).doesNotHaveDuplicates();
+    assertThatThrownBy(() -> sendId("new")).hasMessageContaining("100 archived");
   }
 
   private void sendId(String producerId) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.client.AsyncProducer;
+import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.producer.ProducerIds;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.cluster.JobInfo;
@@ -48,19 +50,24 @@ class RepartitionTest {
   }
 
   @Test
-  void omitsAnHttpIdOfWhichOnlyAFrozenReservationRemains() {
+  void newTasksInheritTheReservationOfAnHttpId() {
     Simulator simulator = new Simulator(7);
     Workload workload = startWorkload(simulator);
     ProducerIds ids = fetchIds(simulator, workload);
     simulator.await(
-        ids.probeForHttp("archived").thenCompose(probes -> ids.reserveForHttp("archived", probes)),
+        ids.probeForHttp("reserved").thenCompose(probes -> ids.reserveForHttp("reserved", probes)),
         TIMEOUT);
 
     workload.awaitOperation("repartition", repartitionJob(workload, 5));
 
-    assertThat(simulator.await(fetchIds(simulator, workload).listProducers(""), TIMEOUT))
-        .extracting(ProducerSummary::id)
-        .containsExactly("http", "p0", "p1");
+    AsyncProducer producer =
+        new AsyncProducer(
+            ids.routes().getConnection(),
+            ChannelTypesJob.NAME,
+            ChannelTypesJob.SOURCE,
+            ProducerOptions.DEFAULT.withProducerId("reserved"));
+    assertThatThrownBy(() -> simulator.await(producer.whenOpen(), TIMEOUT))
+        .hasMessageContaining("sends through HTTP");
   }
 
   private static ProducerIds fetchIds(Simulator simulator, Workload workload) {

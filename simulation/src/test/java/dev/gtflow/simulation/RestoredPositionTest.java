@@ -10,11 +10,10 @@ import dev.gtflow.client.ResumeToken;
 import dev.gtflow.client.SinkTrimmer;
 import dev.gtflow.client.backup.BackupRepository;
 import dev.gtflow.client.producer.ProducerIds;
+import dev.gtflow.client.producer.StreamCoverage;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.admin.ChangeJob;
-import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.ClusterClock;
-import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
@@ -106,15 +105,16 @@ class RestoredPositionTest {
     AsyncProducer producer = job.openProducer(ProducerOptions.DEFAULT.withResumeToken(tokenAtCut));
     producer.append(List.of(Bytes.encodeUtf8("before")));
     job.awaitResult(producer.flush());
-    TaskId task = tokenAtCut.positions().keySet().iterator().next().withJobId(99);
+    StreamCoverage coverage = tokenAtCut.coverage().orElseThrow();
     ResumeToken unrelated =
         new ResumeToken(
             tokenAtCut.clusterId(),
-            task.jobId(),
+            99,
             tokenAtCut.sourceName(),
             tokenAtCut.producerId(),
             recordCount,
-            Map.of(task, new StreamPosition(recordCount, 1)));
+            Map.of(),
+            Optional.of(new StreamCoverage(coverage.sourceGroupId(), 1, coverage.sequences())));
 
     assertThatThrownBy(() -> job.openProducer(ProducerOptions.DEFAULT.withResumeToken(unrelated)))
         .hasMessageContaining("of job 99");
@@ -127,11 +127,13 @@ class RestoredPositionTest {
     replaceJob();
     continueProducer(
         new ResumeToken(
+            0,
             tokenAtCut.jobId(),
             tokenAtCut.sourceName(),
             tokenAtCut.producerId(),
             tokenAtCut.recordCount(),
-            tokenAtCut.positions()));
+            tokenAtCut.positions(),
+            tokenAtCut.coverage()));
 
     assertThat(job.readLines()).containsExactly("before", "after");
   }

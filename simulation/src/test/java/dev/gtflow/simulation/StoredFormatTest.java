@@ -317,7 +317,7 @@ class StoredFormatTest {
     return Long.parseLong(clients.getProperty(name));
   }
 
-  private SimulatedDisk readDisk(Path directory) throws IOException {
+  static SimulatedDisk readDisk(Simulator simulator, Path directory) throws IOException {
     SimulatedDisk disk = simulator.createDisk();
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path file : paths.filter(Files::isRegularFile).toList()) {
@@ -328,7 +328,7 @@ class StoredFormatTest {
     return disk;
   }
 
-  private static void writeDisk(SimulatedDisk disk, Path directory) throws IOException {
+  static void writeDisk(SimulatedDisk disk, Path directory) throws IOException {
     for (String name : disk.listAllFiles()) {
       Files.createDirectories(directory.resolve(name).getParent());
       Files.write(directory.resolve(name), disk.readFile(name).orElseThrow().toArray());
@@ -340,7 +340,7 @@ class StoredFormatTest {
         var clientFile = Files.newInputStream(fixture.getPath(CLIENT_FILE))) {
       clients.load(clientFile);
       for (SimulatedNode server : cluster.getServers()) {
-        server.replaceDisk(readDisk(fixture.getPath(server.getId())));
+        server.replaceDisk(readDisk(simulator, fixture.getPath(server.getId())));
       }
     }
   }

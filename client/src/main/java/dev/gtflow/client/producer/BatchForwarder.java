@@ -7,7 +7,6 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.StreamBatch;
-import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import java.util.ArrayList;
@@ -25,10 +24,10 @@ import java.util.function.Consumer;
 public final class BatchForwarder {
   /** Receives the outcomes, on the main loop. */
   public interface Listener {
-    /** Reports what a partition has stored from earlier instances. */
-    void onPosition(TaskId task, StreamPosition stored);
+    /** Reports what a task has stored from earlier instances. */
+    void onGrant(TaskId task, ProducerRequest.Response grant);
 
-    void onAcknowledged(TaskId task, long recordCount);
+    void onAcknowledged(TaskId task, long sequence);
 
     /** Reports a permanent failure, which has ended the forwarder. */
     void onFailure(RequestException failure);
@@ -51,7 +50,7 @@ public final class BatchForwarder {
         new SenderGroup(
             session,
             this::runGuarded,
-            sender -> listener.onAcknowledged(sender.getTask(), sender.getAcknowledgedCount()));
+            sender -> listener.onAcknowledged(sender.getTask(), sender.getAcknowledgedSequence()));
     subscription = routes.addListener(() -> runGuarded(group::followRoutes));
   }
 
@@ -73,20 +72,8 @@ public final class BatchForwarder {
               new PartitionSender(session, task, grant.grantId(), grant.position());
           senders.put(task, sender);
           group.addSender(sender);
-          listener.onPosition(task, grant.position());
+          listener.onGrant(task, grant);
         });
-  }
-
-  /** Reports the position at a task that group {@code successorId} has replaced. */
-  public void fetchFinalPosition(TaskId task, int successorId) {
-    // Older routes could lead to a superseded owner, whose position is not final.
-    awaitCall(
-        session.routes.whenSatisfied(() -> session.routes.countTasks(successorId) > 0),
-        routes ->
-            awaitCall(
-                session.callAll(List.of(task), ProducerRequest.Action.PROBE),
-                responses ->
-                    listener.onPosition(task, requireNonNull(responses.get(task)).position())));
   }
 
   public void close() {
@@ -100,7 +87,7 @@ public final class BatchForwarder {
     PartitionSender sender = requireNonNull(senders.get(task));
     batches.forEach(sender::addBatch);
     if (isFlush) {
-      sender.requestFlush(batches.get(batches.size() - 1).end().recordCount());
+      sender.requestFlush(batches.get(batches.size() - 1).end().sequence());
     }
   }
 

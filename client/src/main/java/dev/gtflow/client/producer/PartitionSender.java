@@ -9,17 +9,16 @@ import dev.gtflow.protocol.ingest.BatchBundle;
 import dev.gtflow.protocol.ingest.ProduceBatch;
 import dev.gtflow.protocol.ingest.ProduceStatus;
 import dev.gtflow.protocol.ingest.ProducerErrors;
+import dev.gtflow.protocol.ingest.ProducerPosition;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.SourcePartition;
 import dev.gtflow.protocol.ingest.StreamBatch;
-import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.net.Backoff;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.route.JobRoutes;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.RecordCursor;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -85,12 +84,12 @@ final class PartitionSender {
 
   private long taskEpoch;
   private long grantId;
-  private StreamPosition acknowledged;
+  private ProducerPosition acknowledged;
 
   /** Acknowledged by earlier task epochs; the current one must have restored at least this. */
-  private long inheritedCount;
+  private long inheritedSequence;
 
-  private long flushCount;
+  private long flushSequence;
   private long inFlightBytes;
   private long unprocessedBytes;
   private int windowBytes;
@@ -105,7 +104,7 @@ final class PartitionSender {
   private long probeIntervalNanos = MIN_PROBE_INTERVAL_NANOS;
   private boolean isProbeUnanswered;
 
-  PartitionSender(ProducerSession session, TaskId task, long grantId, StreamPosition stored) {
+  PartitionSender(ProducerSession session, TaskId task, long grantId, ProducerPosition stored) {
     this.session = session;
     loop = session.connection.getLoop();
     messenger = session.connection.getMessenger();
@@ -115,12 +114,8 @@ final class PartitionSender {
     followRoutes();
   }
 
-  long getAcknowledgedCount() {
-    return acknowledged.recordCount();
-  }
-
-  StreamPosition getAcknowledgedPosition() {
-    return acknowledged;
+  long getAcknowledgedSequence() {
+    return acknowledged.sequence();
   }
 
   TaskId getTask() {
@@ -131,42 +126,21 @@ final class PartitionSender {
     return grantId != ProducerRequest.NO_GRANT;
   }
 
-  /** Takes a late grant. An earlier instance may have stored records meanwhile. */
+  /** Takes a late grant, after {@link #removeBatches}. */
   void acceptGrant(ProducerRequest.Response grant) {
-    adoptStoredPosition(grant.position());
-    grantId = grant.grantId();
-  }
-
-  /**
-   * Acknowledges the batches up to {@code stored} if they are the stored records. A position beyond
-   * all batches is adopted as it is, and the stream must verify it as an overlap.
-   */
-  void adoptStoredPosition(StreamPosition stored) {
-    if (stored.recordCount() < acknowledged.recordCount()) {
+    if (grant.position().sequence() < acknowledged.sequence()) {
       throw session.createPositionError(
-          getTask(), stored.recordCount(), acknowledged.recordCount());
+          "task " + getTask(), grant.position().sequence(), acknowledged.sequence());
     }
-    rewindTo(0);
-    acknowledgeBatches(unsent, stored.recordCount());
-    long restCount = stored.recordCount() - acknowledged.recordCount();
-    if (restCount != 0 && unsent.isEmpty()) {
-      acknowledged = stored;
-    } else {
-      Bytes rest =
-          restCount == 0
-              ? Bytes.EMPTY
-              : RecordCursor.takeRecords(unsent.element().records(), restCount);
-      if (!acknowledged.advance(rest, (int) restCount).equals(stored)) {
-        throw session.createMismatchError("differs from");
-      }
-    }
-    unprocessedBytes = unsent.stream().mapToLong(batch -> batch.records().length()).sum();
+    acknowledged = grant.position();
+    appendTimes.recordAcknowledgment(acknowledged.sequence());
+    grantId = grant.grantId();
   }
 
   void addBatch(StreamBatch batch) {
     unsent.add(batch);
     unprocessedBytes += batch.records().length();
-    appendTimes.recordAppend(loop.nowNanos(), batch.end().recordCount());
+    appendTimes.recordAppend(loop.nowNanos(), batch.end().sequence());
     session.batchBytes += computeCost(batch);
   }
 
@@ -207,10 +181,10 @@ final class PartitionSender {
     }
   }
 
-  /** Asks the task to checkpoint as soon as it has the first {@code recordCount} records. */
-  void requestFlush(long recordCount) {
-    if (recordCount > Math.max(flushCount, acknowledged.recordCount())) {
-      flushCount = recordCount;
+  /** Asks the task to checkpoint as soon as it has its records below {@code sequence}. */
+  void requestFlush(long sequence) {
+    if (sequence > Math.max(flushSequence, acknowledged.sequence())) {
+      flushSequence = sequence;
       if (unsent.isEmpty()) {
         sendProbe();
       }
@@ -294,6 +268,8 @@ final class PartitionSender {
     rewindTo(0);
     List<StreamBatch> batches = List.copyOf(unsent);
     unsent.clear();
+    unprocessedBytes = 0;
+
     batches.forEach(batch -> session.batchBytes -= computeCost(batch));
     return batches;
   }
@@ -302,7 +278,7 @@ final class PartitionSender {
     return inFlightBytes < windowBytes
         && (inFlight.size() < session.fanIn.getMaxSmallBatchCount()
             || batch.records().length() >= SMALL_BATCH_BYTES
-            || batch.end().recordCount() <= flushCount);
+            || batch.end().sequence() <= flushSequence);
   }
 
   /** Merges the first unsent batches while they are small. A flush ends a batch. */
@@ -317,15 +293,16 @@ final class PartitionSender {
       session.batchBytes -= computeCost(part);
     } while (!unsent.isEmpty()
         && unsent.element().records().length() <= freeBytes
-        && part.end().recordCount() != flushCount);
+        && part.end().sequence() != flushSequence);
     StreamBatch merged = parts.size() == 1 ? part : StreamBatch.concatenate(parts);
     session.batchBytes += computeCost(merged);
     return merged;
   }
 
   private void applyProgress(ProduceStatus status) {
-    if (status.durableCount() < inheritedCount) {
-      throw session.createPositionError(partition.task(), status.durableCount(), inheritedCount);
+    if (status.durableSequence() < inheritedSequence) {
+      throw session.createPositionError(
+          "task " + getTask(), status.durableSequence(), inheritedSequence);
     }
     lastContactNanos = loop.nowNanos();
     isProbeUnanswered = false;
@@ -335,15 +312,15 @@ final class PartitionSender {
             Math.min(2 * status.checkpointIntervalNanos(), MAX_PROBE_INTERVAL_NANOS));
     windowBytes = status.windowBytes();
     maxWindowBytes = Math.max(maxWindowBytes, windowBytes);
-    while (endsBy(inFlight.peek(), status.processedCount())) {
+    while (endsBy(inFlight.peek(), status.processedSequence())) {
       inFlightBytes -= inFlight.element().records().length();
       markProcessed(inFlight.remove());
       backoff.resetDelay();
     }
-    while (endsBy(unsent.peek(), status.processedCount())) {
+    while (endsBy(unsent.peek(), status.processedSequence())) {
       markProcessed(unsent.remove());
     }
-    acknowledgeBatches(processed, status.durableCount());
+    acknowledgeBatches(processed, status.durableSequence());
   }
 
   private void markProcessed(StreamBatch batch) {
@@ -364,11 +341,11 @@ final class PartitionSender {
     }
   }
 
-  private void acknowledgeBatches(Deque<StreamBatch> batches, long durableCount) {
-    while (endsBy(batches.peek(), durableCount)) {
+  private void acknowledgeBatches(Deque<StreamBatch> batches, long durableSequence) {
+    while (endsBy(batches.peek(), durableSequence)) {
       StreamBatch batch = batches.remove();
       acknowledged = batch.end();
-      appendTimes.recordAcknowledgment(acknowledged.recordCount());
+      appendTimes.recordAcknowledgment(acknowledged.sequence());
       session.batchBytes -= computeCost(batch);
     }
   }
@@ -377,7 +354,7 @@ final class PartitionSender {
     if (status.attempt() != attempt) {
       return;
     }
-    rewindTo(Math.max(status.receivedCount(), getProcessedEnd().recordCount()));
+    rewindTo(Math.max(status.receivedSequence(), getProcessedEnd().sequence()));
     if (status.code() != ProduceStatus.Code.GAP) {
       // Try a single batch after the pause, until a status reopens the window.
       windowBytes = 0;
@@ -388,7 +365,7 @@ final class PartitionSender {
 
   private void adoptEpoch(long epoch) {
     taskEpoch = epoch;
-    inheritedCount = acknowledged.recordCount();
+    inheritedSequence = acknowledged.sequence();
     int partitionCount = session.routes.countTasks(partition.task().groupId());
     windowBytes = Math.min(MAX_INITIAL_WINDOW_BYTES, TOTAL_INITIAL_WINDOW_BYTES / partitionCount);
     backoff.resetDelay();
@@ -397,13 +374,13 @@ final class PartitionSender {
     rewindTo(0);
   }
 
-  private void rewindTo(long recordCount) {
+  private void rewindTo(long sequence) {
     attempt++;
-    while (!inFlight.isEmpty() && !endsBy(inFlight.getLast(), recordCount)) {
+    while (!inFlight.isEmpty() && !endsBy(inFlight.getLast(), sequence)) {
       inFlightBytes -= inFlight.getLast().records().length();
       unsent.addFirst(inFlight.removeLast());
     }
-    while (!processed.isEmpty() && !endsBy(processed.getLast(), recordCount)) {
+    while (!processed.isEmpty() && !endsBy(processed.getLast(), sequence)) {
       unprocessedBytes += processed.getLast().records().length();
       unsent.addFirst(processed.removeLast());
     }
@@ -430,18 +407,18 @@ final class PartitionSender {
     }
   }
 
-  private StreamPosition getProcessedEnd() {
+  private ProducerPosition getProcessedEnd() {
     return processed.isEmpty() ? acknowledged : processed.getLast().end();
   }
 
   void sendProbe() {
-    StreamPosition sentEnd = inFlight.isEmpty() ? getProcessedEnd() : inFlight.getLast().end();
-    transmit(new StreamBatch(sentEnd, sentEnd, Bytes.EMPTY));
+    ProducerPosition sentEnd = inFlight.isEmpty() ? getProcessedEnd() : inFlight.getLast().end();
+    transmit(new StreamBatch(sentEnd, sentEnd, Bytes.EMPTY, Bytes.EMPTY));
   }
 
   private void transmit(StreamBatch batch) {
     if (address != null) {
-      boolean isFlush = batch.end().recordCount() == flushCount;
+      boolean isFlush = batch.end().sequence() == flushSequence;
       ProduceBatch message =
           new ProduceBatch(
               partition,
@@ -464,11 +441,11 @@ final class PartitionSender {
     }
   }
 
-  private static boolean endsBy(@Nullable StreamBatch batch, long recordCount) {
-    return batch != null && batch.end().recordCount() <= recordCount;
+  private static boolean endsBy(@Nullable StreamBatch batch, long sequence) {
+    return batch != null && batch.end().sequence() <= sequence;
   }
 
   private static int computeCost(StreamBatch batch) {
-    return batch.records().array().length + BATCH_OVERHEAD_BYTES;
+    return batch.records().array().length + batch.sequenceGaps().length() + BATCH_OVERHEAD_BYTES;
   }
 }

@@ -1,112 +1,91 @@
 package dev.gtflow.client.producer;
 
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.ingest.ProducerPosition;
 import dev.gtflow.protocol.ingest.ProducerRequest;
-import dev.gtflow.protocol.ingest.RunningPosition;
 import dev.gtflow.protocol.ingest.StreamBatch;
 import dev.gtflow.protocol.ingest.StreamPosition;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.RecordCursor;
-import dev.gtflow.protocol.wire.WireWriter;
-import java.util.Map;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 
-/**
- * The records that a producer has for one partition. Those that an earlier instance already stored
- * (the overlap) are only hashed; they count as acknowledged once the whole overlap has matched.
- */
+/** A producer's unacknowledged records for one task, with what it needs to route them again. */
 final class PartitionStream {
-  final TaskId task;
-  final PartitionSender sender;
 
+  /**
+   * The task's records of one append, in one or more batches.
+   *
+   * @param end the stream after that append
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Part(Span span, StreamPosition end, long lastSequence, int[] routingHashes) {}
+
+  final TaskId task;
+  final HashRange range;
+  final PartitionSender sender;
   private final ProducerSession session;
-  private RunningPosition appended;
-  private StreamPosition stored;
-  private long reportedCount;
+  private final Deque<Part> parts = new ArrayDeque<>(2);
+
+  /** Where the next batch starts. */
+  private ProducerPosition end;
 
   PartitionStream(
-      ProducerSession session, TaskId task, StreamPosition start, ProducerRequest.Response state) {
+      ProducerSession session, TaskId task, HashRange range, ProducerRequest.Response state) {
     this.session = session;
     this.task = task;
+    this.range = range;
     sender = new PartitionSender(session, task, state.grantId(), state.position());
-    appended = new RunningPosition(start);
-    stored = state.position();
-    reportedCount = start.recordCount();
-    if (stored.recordCount() < start.recordCount()) {
-      throw session.createPositionError(task, stored.recordCount(), start.recordCount());
-    }
-    verifyOverlapIfComplete();
+    end = state.position();
   }
 
-  /** Returns how many stored records have not been appended yet. */
-  long getOverlapCount() {
-    return Math.max(0, stored.recordCount() - appended.getRecordCount());
+  long getEndSequence() {
+    return end.sequence();
   }
 
-  long getAppendedCount() {
-    return appended.getRecordCount();
+  void addBatch(ProducerPosition batchEnd, Bytes sequenceGaps, Bytes records) {
+    sender.addBatch(new StreamBatch(end, batchEnd, sequenceGaps, records));
+    end = batchEnd;
   }
 
-  /** Returns what the partition had at the last handshake. */
-  StreamPosition getStoredPosition() {
-    return stored;
+  /** Describes the batches that were added since the previous part. */
+  void addPart(Part part) {
+    parts.add(part);
+    part.span().pendingCount++;
+    session.batchBytes += computeCost(part);
   }
 
-  boolean isAcknowledged(StreamPosition position) {
-    return getOverlapCount() == 0
-        && position.recordCount() <= Math.max(stored.recordCount(), sender.getAcknowledgedCount());
-  }
-
-  /** Appends one length-prefixed record of the overlap. */
-  void skipRecord(byte[] array, int start, int end) {
-    appended.addRecords(array, start, end - start, 1);
-    verifyOverlapIfComplete();
-  }
-
-  void appendBatch(Bytes records, int recordCount) {
-    StreamPosition start = appended.toPosition();
-    appended.addRecords(records.array(), records.offset(), records.length(), recordCount);
-    sender.addBatch(new StreamBatch(start, appended.toPosition(), records));
-  }
-
-  /** Adds the appended position to {@code positions} if it moved since the previous call. */
-  void reportPosition(Map<PartitionStream, StreamPosition> positions) {
-    if (appended.getRecordCount() != reportedCount) {
-      reportedCount = appended.getRecordCount();
-      positions.put(this, appended.toPosition());
+  void finishAcknowledgedParts() {
+    while (!parts.isEmpty()
+        && parts.element().end().recordCount() <= sender.getAcknowledgedSequence()) {
+      Part part = parts.remove();
+      part.span().recordStored(range, part.lastSequence() + 1);
+      releasePart(part);
     }
   }
 
-  /** Extends the overlap to the position of a late grant, and returns whether it grew. */
-  boolean extendOverlap() {
-    if (sender.getAcknowledgedCount() <= Math.max(stored.recordCount(), getAppendedCount())) {
-      return false;
-    }
-    stored = sender.getAcknowledgedPosition();
-    return true;
+  /** Stops sending, and returns the unacknowledged records. */
+  UnacknowledgedRecords removeRecords() {
+    finishAcknowledgedParts();
+    List<Part> removed = List.copyOf(parts);
+    parts.clear();
+    removed.forEach(this::releasePart);
+    return new UnacknowledgedRecords(range, removed, sender.removeBatches());
   }
 
-  /** Ends the stream at a retired task's final position, and returns the records after it. */
-  Bytes truncateTo(StreamPosition finalPosition) {
-    long finalCount = finalPosition.recordCount();
-    sender.adoptStoredPosition(finalPosition);
-    WireWriter unstored = new WireWriter();
-    for (StreamBatch batch : sender.removeBatches()) {
-      if (batch.end().recordCount() > finalCount) {
-        unstored.writeRaw(
-            RecordCursor.skipRecords(batch.records(), finalCount - batch.start().recordCount()));
-      }
-    }
-    stored = finalPosition;
-    if (appended.getRecordCount() > finalCount) {
-      appended = new RunningPosition(finalPosition);
-      reportedCount = finalCount;
-    }
-    return unstored.toBytes();
+  /** Starts again at the position of a late grant, after {@link #removeRecords}. */
+  void acceptGrant(ProducerRequest.Response grant) {
+    sender.acceptGrant(grant);
+    end = grant.position();
   }
 
-  private void verifyOverlapIfComplete() {
-    if (getOverlapCount() == 0 && !appended.toPosition().equals(stored)) {
-      throw session.createMismatchError("differs from");
-    }
+  private void releasePart(Part part) {
+    part.span().pendingCount--;
+    session.batchBytes -= computeCost(part);
+  }
+
+  private static long computeCost(Part part) {
+    return (long) Integer.BYTES * part.routingHashes().length;
   }
 }

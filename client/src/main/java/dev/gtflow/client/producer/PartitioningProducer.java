@@ -11,19 +11,20 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.ingest.ProducerErrors;
+import dev.gtflow.protocol.ingest.ProducerPosition;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.ScheduleRules;
+import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.wire.Bytes;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.BitSet;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,7 @@ public abstract class PartitioningProducer {
   private final EventLoop loop;
   private final RouteWatcher routes;
   private final ProducerSession session;
-  private final ProducerSequence sequence;
+
   private final Cancellable subscription;
   private final Deque<Flush> flushes = new ArrayDeque<>();
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
@@ -52,6 +53,9 @@ public abstract class PartitioningProducer {
   private Runnable capacityListener = () -> {};
   private JobEndpoints.@Nullable Endpoint source;
   private @Nullable RequestException failure;
+
+  /** Null until the producer is open. */
+  private @Nullable ProducerSequence sequence;
 
   /** Null during a handshake, whose final positions replace acknowledgments, and after the end. */
   private @Nullable SenderGroup senders;
@@ -64,7 +68,7 @@ public abstract class PartitioningProducer {
     session =
         new ProducerSession(
             routes, sourceName, settings.producerId(), settings.isCompressed(), epoch);
-    sequence = new ProducerSequence(session, settings);
+
     Runnable routeListener = () -> runGuarded(this::followRoutes);
     subscription = routes.addListener(routeListener);
     loop.execute(routeListener);
@@ -91,7 +95,7 @@ public abstract class PartitioningProducer {
 
   /** Returns whether records may be appended: the producer is open and its buffer is not full. */
   public boolean hasCapacity() {
-    return senders != null && sequence.getBufferedBytes() < settings.bufferBytes();
+    return senders != null && getSequence().getBufferedBytes() < settings.bufferBytes();
   }
 
   /** Returns the error with which a closed producer refuses further use. */
@@ -135,18 +139,30 @@ public abstract class PartitioningProducer {
 
   /** Copies the records and sends them. {@link #hasCapacity} must be true. */
   public void append(RecordBuffer records) {
+    append(records, 0);
+  }
+
+  /**
+   * Like {@link #append(RecordBuffer)}. If the records have their own numbers, ranges store {@code
+   * ownChecksum} with the last one.
+   */
+  public void append(RecordBuffer records, int ownChecksum) {
     if (!hasCapacity()) {
       throw new IllegalStateException("append requires hasCapacity()");
     }
+    if (records.getRecordCount() == 0) {
+      return;
+    }
+    records.setFirstSequence(getSequence().getAppendedCount());
     session.bundler.recordAppend(records.getByteCount());
     session.lingerPolicy.recordAppend(loop.nowNanos(), records.getByteCount());
     if (getSource().keyRule().kind() == SourceKeyRule.Kind.NONE) {
-      records.assignRoutingHashes(sequence.getAppendedCount(), session.producerId.hashCode());
+      records.assignRoutingHashes(session.producerId.hashCode());
     }
     runGuarded(
         () -> {
-          sequence.appendRecords(records);
-          session.backlog.recordAppend(loop.nowNanos(), sequence.getAppendedCount());
+          getSequence().appendRecords(records, ownChecksum);
+          session.backlog.recordAppend(loop.nowNanos(), getSequence().getAppendedCount());
           sendAllBatches();
           reportAcknowledgments();
         });
@@ -163,16 +179,14 @@ public abstract class PartitioningProducer {
     if (!opened.isDone()) {
       return opened.thenCompose(unused -> flush());
     }
-    if (sequence.getOverlapCount() > 0) {
+    if (getSequence().getOverlapCount() > 0) {
       return CompletableFuture.failedFuture(createShortInputError());
     }
     Flush flush =
-        new Flush(sequence.getAppendedCount(), loop.nowNanos(), new CompletableFuture<>());
+        new Flush(getSequence().getAppendedCount(), loop.nowNanos(), new CompletableFuture<>());
     flushes.add(flush);
     if (senders != null) {
-      sequence
-          .getCurrentStreams()
-          .forEach(stream -> stream.sender.requestFlush(stream.getAppendedCount()));
+      getStreams().forEach(stream -> stream.sender.requestFlush(stream.getEndSequence()));
     }
     reportAcknowledgments();
     return flush.future();
@@ -180,17 +194,29 @@ public abstract class PartitioningProducer {
 
   /** Returns the length of the acknowledged prefix, counted from the producer id's first record. */
   public long getAcknowledgedCount() {
-    return sequence.getAcknowledgedCount();
+    return sequence == null ? settings.start().recordCount() : sequence.getAcknowledgedCount();
   }
 
   /** Returns how many records of earlier instances have not been appended again yet. */
   public long getOverlapCount() {
-    return sequence.getOverlapCount();
+    return sequence == null ? 0 : sequence.getOverlapCount();
   }
 
-  /** Returns the routing hash of the record with {@code index}. Any thread may call it. */
-  public int computeUnkeyedHash(long index) {
-    return RecordBuffer.computeUnkeyedHash(index, session.producerId.hashCode());
+  /**
+   * Returns the furthest position of any range at the last handshake. The producer must be open.
+   */
+  public ProducerPosition getLatestStoredPosition() {
+    return getSequence().getLatestStoredPosition();
+  }
+
+  /** Returns the number below which all ranges had their records at the last handshake. */
+  public long getLowestStoredSequence() {
+    return getSequence().getLowestStoredSequence();
+  }
+
+  /** Returns what partitions of format level 3 or lower have stored after the producer's start. */
+  public CountedOverlap createCountedOverlap() {
+    return getSequence().createCountedOverlap();
   }
 
   /** May throw to end a handshake before it fences the running instance. */
@@ -201,23 +227,22 @@ public abstract class PartitioningProducer {
   }
 
   protected boolean hasClaimedPartitions() {
-    return !sequence.getCurrentStreams().isEmpty();
+    return sequence != null;
   }
 
   protected SequencePrefix getAcknowledgedPrefix() {
-    return sequence.getAcknowledgedPrefix();
+    return sequence == null ? settings.start() : sequence.getAcknowledgedPrefix();
   }
 
-  /**
-   * Sets in {@code indexes} which of the next records earlier instances have stored. Returns the
-   * prefix that ends with those, unless more are stored than {@code routingHashes} describes.
-   */
-  protected Optional<SequencePrefix> markStoredRecords(int[] routingHashes, BitSet indexes) {
-    int[] hashes = routingHashes.clone();
-    if (getSource().keyRule().kind() == SourceKeyRule.Kind.NONE) {
-      Arrays.setAll(hashes, index -> computeUnkeyedHash(sequence.getAppendedCount() + index));
-    }
-    return sequence.markStoredRecords(hashes, indexes);
+  /** Returns whether the ranges have {@code coverage}, and one of them ends with its prefix. */
+  protected boolean endsAtStoredPosition(
+      long recordCount, StreamCoverage coverage, Map<TaskId, ProducerRequest.Response> probes) {
+    StoredRanges stored = new StoredRanges(routes, probes);
+    StreamPosition end = new StreamPosition(recordCount, coverage.checksum());
+    return coverage.sequences().stream()
+            .allMatch(each -> stored.getLowestSequence(each.range()) >= each.sequence())
+        && stored.listPositions(HashRange.FULL).stream()
+            .anyMatch(position -> position.getSentPrefix().equals(end));
   }
 
   /** Stops without flushing. Unacknowledged records may or may not be stored. */
@@ -230,7 +255,7 @@ public abstract class PartitioningProducer {
     if (failure != null) {
       return;
     }
-    List<TaskId> tasks = sequence.getCurrentStreams().stream().map(stream -> stream.task).toList();
+    List<TaskId> tasks = getStreams().stream().map(stream -> stream.task).toList();
     stop(createClosedError());
 
     CompletableFuture<?> release =
@@ -240,8 +265,16 @@ public abstract class PartitioningProducer {
     Futures.onCompletion(release, (responses, cause) -> closed.complete(null));
   }
 
+  private ProducerSequence getSequence() {
+    return requireNonNull(sequence, "the producer is not open");
+  }
+
+  private Collection<PartitionStream> getStreams() {
+    return sequence == null ? List.of() : sequence.getStreams();
+  }
+
   private int countReceivingNodes() {
-    return Math.min(routes.getNodeCount(), sequence.getCurrentStreams().size());
+    return Math.min(routes.getNodeCount(), getStreams().size());
   }
 
   private void followRoutes() {
@@ -259,12 +292,23 @@ public abstract class PartitioningProducer {
       source = current;
       stopSenders();
       Futures.onCompletion(
-          session.claimPartitions(current, this::checkProbes),
+          session.claimPartitions(current, this::checkRegistration),
           (states, cause) ->
               loop.execute(() -> runGuarded(() -> finishHandshake(current, states, cause))));
     } else if (senders != null) {
       senders.followRoutes();
     }
+  }
+
+  /** A source deletes an anonymous id that is offline for long, with its positions. */
+  private void checkRegistration(Map<TaskId, ProducerRequest.Response> probes) {
+    if (sequence != null
+        && settings.producerId().isEmpty()
+        && getStreams().stream().allMatch(stream -> stream.sender.hasGrant())
+        && probes.values().stream().allMatch(probe -> probe.producerEpoch() == 0)) {
+      throw ProducerErrors.createFencedError(session.producerId);
+    }
+    checkProbes(probes);
   }
 
   private void finishHandshake(
@@ -277,19 +321,33 @@ public abstract class PartitioningProducer {
     if (cause != null) {
       throw RequestException.from(cause);
     }
-    sequence.addGenerations(claimed, states);
+    if (sequence == null) {
+      sequence = new ProducerSequence(session, settings, claimed, states);
+    } else {
+      sequence.replaceRanges(claimed, states);
+    }
     SenderGroup group =
         new SenderGroup(
             session,
             this::runGuarded,
             sender -> {
-              if (sequence.extendOverlap(sender.getTask())) {
-                requireNonNull(senders).holdBatches();
-              }
+              getSequence().finishAcknowledgedParts(sender.getTask());
               reportAcknowledgments();
               capacityListener.run();
             });
-    sequence.getCurrentStreams().forEach(stream -> group.addSender(stream.sender));
+    for (PartitionStream stream : getStreams()) {
+      group.addSender(stream.sender);
+      if (!stream.sender.hasGrant()) {
+        group.claimPartition(
+            stream.sender,
+            grant -> {
+              getSequence().acceptGrant(stream.task, grant);
+              if (getOverlapCount() > 0) {
+                group.holdBatches();
+              }
+            });
+      }
+    }
     senders = group;
     sendAllBatches();
     reportAcknowledgments();
@@ -299,7 +357,7 @@ public abstract class PartitioningProducer {
 
   private void sendAllBatches() {
     // Nothing is stored until the input is known to repeat the earlier one.
-    if (senders != null && sequence.getOverlapCount() == 0) {
+    if (senders != null && getSequence().getOverlapCount() == 0) {
       senders.sendBatches();
     }
   }
@@ -312,16 +370,16 @@ public abstract class PartitioningProducer {
   }
 
   private void reportAcknowledgments() {
-    if (sequence.advancePrefix()) {
-      session.backlog.recordAdvance(loop.nowNanos(), sequence.getAcknowledgedCount());
-      settings.acknowledgmentListener().accept(sequence.getAcknowledgedCount());
+    if (getSequence().advancePrefix()) {
+      session.backlog.recordAdvance(loop.nowNanos(), getSequence().getAcknowledgedCount());
+      settings.acknowledgmentListener().accept(getSequence().getAcknowledgedCount());
     }
     while (!flushes.isEmpty()
-        && flushes.element().recordCount() <= sequence.getAcknowledgedCount()) {
+        && flushes.element().recordCount() <= getSequence().getAcknowledgedCount()) {
       flushes.remove().future().complete(null);
     }
     // The overlap has grown since these began.
-    while (!flushes.isEmpty() && sequence.getOverlapCount() > 0) {
+    while (!flushes.isEmpty() && getSequence().getOverlapCount() > 0) {
       flushes.remove().future().completeExceptionally(createShortInputError());
     }
     session.flushStartNanos =
@@ -330,7 +388,7 @@ public abstract class PartitioningProducer {
 
   private RequestException createShortInputError() {
     return session.createMismatchError(
-        "lacks at least " + sequence.getOverlapCount() + " records of");
+        "lacks at least " + getSequence().getOverlapCount() + " records of");
   }
 
   /** Runs a step of the state machine. A {@link RequestException} ends the producer. */
@@ -351,7 +409,7 @@ public abstract class PartitioningProducer {
     stopSenders();
     subscription.cancel();
     session.cancelHandshake();
-    sequence.getCurrentStreams().forEach(stream -> stream.sender.removeBatches());
+    getStreams().forEach(PartitionStream::removeRecords);
     opened.completeExceptionally(cause);
     while (!flushes.isEmpty()) {
       flushes.remove().future().completeExceptionally(cause);

@@ -9,7 +9,9 @@ import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.backup.BookmarkRequest;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.ingest.FindUnlistedProducers;
+import dev.gtflow.protocol.ingest.InheritedPositions;
 import dev.gtflow.protocol.ingest.ListProducersRequest;
+import dev.gtflow.protocol.ingest.ListProducersRequest.Item;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.ProducerSummary;
 import dev.gtflow.protocol.ingest.RetireProducerRequest;
@@ -41,13 +43,17 @@ public record ProducerIds(RouteWatcher routes, JobEndpoints.Endpoint source) {
 
   /** Returns the ids that start with {@code idPrefix} and are neither retired nor archived. */
   public CompletableFuture<List<ProducerSummary>> listProducers(String idPrefix) {
-    Map<String, ProducerSummary> summaries = new TreeMap<>();
+    return repeatAfterRepartition(ids -> ids.listInCurrentGeneration(idPrefix));
+  }
+
+  private CompletableFuture<List<ProducerSummary>> listInCurrentGeneration(String idPrefix) {
+    Map<String, Item> summaries = new TreeMap<>();
     Set<String> currentIds = new HashSet<>();
-    BiConsumer<TaskId, ProducerSummary> collector =
+    BiConsumer<TaskId, Item> collector =
         (task, part) -> {
-          summaries.merge(part.id(), part, ProducerSummary::merge);
+          summaries.merge(part.summary().id(), part, Item::merge);
           if (!isRetired(task)) {
-            currentIds.add(part.id());
+            currentIds.add(part.summary().id());
           }
         };
     // An anonymous id leaves no trace when it is released. An archived HTTP id leaves only its
@@ -58,7 +64,7 @@ public record ProducerIds(RouteWatcher routes, JobEndpoints.Endpoint source) {
                 || !(summary.id().startsWith(ProducerRequest.ANONYMOUS_ID_PREFIX)
                     || (summary.usesHttp() && summary.recordCount() == 0));
     CompletableFuture<Void> listing = CompletableFuture.completedFuture(null);
-    for (JobEndpoints.Generation generation : source.generations()) {
+    for (JobEndpoints.Generation generation : routes.listProducerGenerations(source)) {
       List<TaskId> tasks = routes.listTasks(generation.groupId());
       if (!tasks.isEmpty()) {
         listing =
@@ -74,7 +80,8 @@ public record ProducerIds(RouteWatcher routes, JobEndpoints.Endpoint source) {
         .thenCompose(
             unused ->
                 listSummaries(routes.listTasks(JobDefinition.RELAY_GROUP_ID), idPrefix, collector))
-        .thenApply(unused -> summaries.values().stream().filter(isListed).toList());
+        .thenApply(
+            unused -> summaries.values().stream().map(Item::toSummary).filter(isListed).toList());
   }
 
   public CompletableFuture<?> retireProducers(List<String> producerIds) {
@@ -85,16 +92,16 @@ public record ProducerIds(RouteWatcher routes, JobEndpoints.Endpoint source) {
    * Runs {@code action}, and again whenever the source gets a new generation before it has ended,
    * since replaced tasks refuse changes for good. Cancelling the result cancels the action.
    */
-  public CompletableFuture<Void> repeatAfterRepartition(
-      Function<ProducerIds, CompletableFuture<?>> action) {
-    CompletableFuture<Void> result = new CompletableFuture<>();
+  public <T> CompletableFuture<T> repeatAfterRepartition(
+      Function<ProducerIds, CompletableFuture<T>> action) {
+    CompletableFuture<T> result = new CompletableFuture<>();
     startAttempt(action, result);
     return result;
   }
 
-  private void startAttempt(
-      Function<ProducerIds, CompletableFuture<?>> action, CompletableFuture<Void> result) {
-    CompletableFuture<?> attempt = action.apply(this);
+  private <T> void startAttempt(
+      Function<ProducerIds, CompletableFuture<T>> action, CompletableFuture<T> result) {
+    CompletableFuture<T> attempt = action.apply(this);
     CompletableFuture<?> replacement = routes.whenSatisfied(this::isGenerationReplaced);
     Futures.onCompletion(
         CompletableFuture.anyOf(attempt, replacement, result),
@@ -105,7 +112,7 @@ public record ProducerIds(RouteWatcher routes, JobEndpoints.Endpoint source) {
           if (cause != null) {
             result.completeExceptionally(cause);
           } else if (isFinished) {
-            result.complete(null);
+            Futures.onCompletion(attempt, (value, failure) -> result.complete(value));
           } else {
             new ProducerIds(routes, routes.getSource(source.name())).startAttempt(action, result);
           }
@@ -147,6 +154,18 @@ public record ProducerIds(RouteWatcher routes, JobEndpoints.Endpoint source) {
         .thenApply(BookmarkRequest.Response::bookmark);
   }
 
+  /** Returns what the partitions of format level 3 or lower have stored of {@code producerId}. */
+  public CompletableFuture<List<InheritedPositions.Counted>> fetchCountedPositions(
+      String producerId) {
+    return callTasks(listAllTasks(), producerId, ProducerRequest.Action.PROBE)
+        .thenApply(
+            probes ->
+                probes.values().stream()
+                    .flatMap(probe -> probe.inherited().counted().stream())
+                    .distinct()
+                    .toList());
+  }
+
   /** Fails if any partition knows the id as retired or as that of a client library's producer. */
   public CompletableFuture<Map<TaskId, ProducerRequest.Response>> probeForHttp(String producerId) {
     return callTasks(listAllTasks(), producerId, ProducerRequest.Action.PROBE_FOR_HTTP);
@@ -174,7 +193,7 @@ public record ProducerIds(RouteWatcher routes, JobEndpoints.Endpoint source) {
   }
 
   private CompletableFuture<Void> listSummaries(
-      List<TaskId> tasks, String idPrefix, BiConsumer<TaskId, ProducerSummary> collector) {
+      List<TaskId> tasks, String idPrefix, BiConsumer<TaskId, Item> collector) {
     return CompletableFuture.allOf(
         tasks.stream()
             .map(
@@ -186,10 +205,11 @@ public record ProducerIds(RouteWatcher routes, JobEndpoints.Endpoint source) {
   }
 
   /**
-   * An earlier generation's tables are frozen, so {@code successor} knows what became of its ids.
+   * A generation of format level 3 keeps its frozen tables, so {@code successor} knows what became
+   * of its ids.
    */
   private CompletableFuture<Void> carryOverSummaries(
-      Map<String, ProducerSummary> summaries, List<String> ids, TaskId successor) {
+      Map<String, Item> summaries, List<String> ids, TaskId successor) {
     if (ids.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -211,25 +231,26 @@ public record ProducerIds(RouteWatcher routes, JobEndpoints.Endpoint source) {
             });
   }
 
-  private CompletableFuture<Void> listPages(
-      ListProducersRequest request, Consumer<ProducerSummary> consumer) {
+  private CompletableFuture<Void> listPages(ListProducersRequest request, Consumer<Item> consumer) {
     return TaskCall.start(
             routes, request.partition().task(), request, ListProducersRequest.Response.class, 0)
         .thenCompose(
             response -> {
-              List<ProducerSummary> page = response.producers();
+              List<Item> page = response.producers();
               page.forEach(consumer);
               return page.size() < ListProducersRequest.PAGE_SIZE
                   ? CompletableFuture.completedFuture(null)
                   : listPages(
                       new ListProducersRequest(
-                          request.partition(), request.idPrefix(), page.get(page.size() - 1).id()),
+                          request.partition(),
+                          request.idPrefix(),
+                          page.get(page.size() - 1).summary().id()),
                       consumer);
             });
   }
 
   List<TaskId> listAllTasks() {
-    return source.generations().stream()
+    return routes.listProducerGenerations(source).stream()
         .flatMap(generation -> routes.listTasks(generation.groupId()).stream())
         .toList();
   }

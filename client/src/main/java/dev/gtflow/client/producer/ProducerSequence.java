@@ -5,15 +5,17 @@ import static java.util.Objects.requireNonNull;
 import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.ingest.ProducerErrors;
+import dev.gtflow.protocol.ingest.ProducerPosition;
 import dev.gtflow.protocol.ingest.ProducerRequest;
+import dev.gtflow.protocol.ingest.RangeSequence;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.protocol.wire.RecordCursor;
+import dev.gtflow.protocol.range.HashRange;
+import dev.gtflow.protocol.range.RangeMap;
+import dev.gtflow.protocol.range.RangeTable;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Collection;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,35 +23,22 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * Maps a producer's single sequence of records onto partition streams, and their acknowledgments
- * back onto a prefix of that sequence.
- *
- * <p>A record belongs to the oldest generation whose partition for it has stored that many records,
- * and otherwise to the current one. The rule depends only on the input and on the final positions
- * of retired tasks, so every instance of the producer divides the sequence alike.
+ * Divides a producer's numbered stream among the current hash ranges, without the records that
+ * those have already, and maps their acknowledgments back onto a prefix of the stream. It exists
+ * from the first handshake on. See journal/producer-sequences.md.
  */
 final class ProducerSequence {
-  private static final int POSITION_OVERHEAD_BYTES = 80;
-
-  /** Consecutive records that are acknowledged as a unit. */
-  private static final class Span {
-    final Map<PartitionStream, StreamPosition> endPositions = new LinkedHashMap<>();
-    long endSequence;
-
-    /** Of the records that were put into batches, in source order. */
-    int[] routingHashes = {};
-
-    long computeCost() {
-      return (long) Integer.BYTES * routingHashes.length
-          + (long) POSITION_OVERHEAD_BYTES * endPositions.size();
-    }
-  }
+  private static final int SPAN_ENTRY_BYTES = 80;
 
   private final ProducerSession session;
-  private final long bufferLimitBytes;
-  private final List<StreamGroup> generations = new ArrayList<>();
+  private final ProducerSettings settings;
+  private final int sourceGroupId;
+  private final CountedOverlap counted;
+  private final StreamVerifier verifier;
   private final Deque<Span> spans = new ArrayDeque<>();
-  private final Map<TaskId, StreamPosition> acknowledgedPositions = new HashMap<>();
+
+  /** See {@link StreamCoverage#sequences}. */
+  private final RangeTable<Long> acknowledgedSequences = new RangeTable<>(0L);
 
   /**
    * Bounds the new records that are held during an overlap. The earlier instance had them in its
@@ -57,19 +46,43 @@ final class ProducerSequence {
    */
   private final long maxPinnedBytes;
 
+  private StoredRanges stored;
+  private Map<TaskId, PartitionStream> streams = Map.of();
+  private BatchSplitter splitter;
+  private StreamPosition acknowledged;
   private long appendedCount;
-  private long acknowledgedCount;
   private long spanBytes;
+  private int ungrantedCount;
 
-  ProducerSequence(ProducerSession session, ProducerSettings settings) {
+  /** Whether the last append ended before the stored records did. */
+  private boolean isSpanOpen;
+
+  ProducerSequence(
+      ProducerSession session,
+      ProducerSettings settings,
+      JobEndpoints.Endpoint source,
+      Map<TaskId, ProducerRequest.Response> states) {
     this.session = session;
-    bufferLimitBytes = settings.bufferBytes();
+    this.settings = settings;
+    sourceGroupId = source.generations().get(0).groupId();
     maxPinnedBytes =
-        Math.max(bufferLimitBytes, ProducerSettings.DEFAULT_BUFFER_BYTES)
+        Math.max(settings.bufferBytes(), ProducerSettings.DEFAULT_BUFFER_BYTES)
             + ProducerSettings.DEFAULT_BUFFER_BYTES / 2;
-    appendedCount = settings.start().recordCount();
-    acknowledgedCount = appendedCount;
-    acknowledgedPositions.putAll(settings.start().positions());
+    SequencePrefix start = settings.start();
+    appendedCount = start.recordCount();
+    acknowledged =
+        new StreamPosition(appendedCount, start.coverage().map(StreamCoverage::checksum).orElse(0));
+    start
+        .coverage()
+        .ifPresent(
+            coverage ->
+                coverage
+                    .sequences()
+                    .forEach(each -> raiseAcknowledgedSequence(each.range(), each.sequence())));
+    stored = new StoredRanges(session.routes, states);
+    counted = createCountedOverlap();
+    verifier = new StreamVerifier(session, acknowledged, counted);
+    splitter = createStreams(source, states);
   }
 
   long getAppendedCount() {
@@ -77,101 +90,115 @@ final class ProducerSequence {
   }
 
   long getAcknowledgedCount() {
-    return acknowledgedCount;
+    return acknowledged.recordCount();
   }
 
   /** Returns the memory that acknowledgments will free, which is none during an overlap. */
   long getBufferedBytes() {
-    return getOverlapCount() == 0 ? session.batchBytes + spanBytes : 0;
+    return getOverlapCount() == 0 ? countRetainedBytes() : 0;
   }
 
   /** Returns how many records of earlier instances have not been appended again yet. */
   long getOverlapCount() {
-    long overlapCount = 0;
-    for (StreamGroup generation : generations) {
-      overlapCount += generation.getOverlapCount();
-    }
-    return overlapCount;
+    return settings.hasOwnSequences() ? 0 : verifier.getOverlapCount();
   }
 
-  List<PartitionStream> getCurrentStreams() {
-    return generations.isEmpty() ? List.of() : generations.get(generations.size() - 1).getStreams();
+  Collection<PartitionStream> getStreams() {
+    return streams.values();
+  }
+
+  ProducerPosition getLatestStoredPosition() {
+    return stored.getLatestPosition();
+  }
+
+  long getLowestStoredSequence() {
+    return stored.getLowestSequence(HashRange.FULL);
   }
 
   SequencePrefix getAcknowledgedPrefix() {
-    return new SequencePrefix(acknowledgedCount, acknowledgedPositions);
+    List<RangeSequence> sequences = RangeSequence.listPieces(acknowledgedSequences, 0);
+    if (!sequences.isEmpty()) {
+      return new SequencePrefix(
+          getAcknowledgedCount(),
+          Map.of(),
+          Optional.of(new StreamCoverage(sourceGroupId, acknowledged.hash(), sequences)));
+    }
+    boolean isAtStart = getAcknowledgedCount() == settings.start().recordCount();
+    return new SequencePrefix(
+        getAcknowledgedCount(),
+        isAtStart ? getCountedStart() : counted.getStoredPositions(),
+        Optional.empty());
   }
 
-  Optional<SequencePrefix> markStoredRecords(int[] routingHashes, BitSet indexes) {
-    Map<TaskId, StreamPosition> positions = new HashMap<>();
-    for (StreamGroup generation : generations) {
-      List<PartitionStream> streams = generation.getStreams();
-      long[] overlapCounts = streams.stream().mapToLong(PartitionStream::getOverlapCount).toArray();
-      for (int index = 0; index < routingHashes.length; index++) {
-        if (!indexes.get(index)
-            && overlapCounts[generation.selectPartition(routingHashes[index])]-- > 0) {
-          indexes.set(index);
-        }
-      }
-      streams.forEach(stream -> positions.put(stream.task, stream.getStoredPosition()));
-    }
-    positions.values().removeIf(StreamPosition.START::equals);
-
-    return indexes.cardinality() == getOverlapCount()
-        ? Optional.of(new SequencePrefix(appendedCount + indexes.cardinality(), positions))
-        : Optional.empty();
-  }
-
-  /** Adds the generations that a handshake found, and moves unstored records to the newest. */
-  void addGenerations(JobEndpoints.Endpoint source, Map<TaskId, ProducerRequest.Response> states) {
-    // The resume token may be that of a job from whose backup this one was restored.
-    Map<TaskId, StreamPosition> positions = new TreeMap<>(acknowledgedPositions);
-    acknowledgedPositions.clear();
-    positions.forEach(
-        (task, position) ->
-            acknowledgedPositions.put(task.withJobId(session.routes.getJobId()), position));
-    int knownCount = generations.size();
-    for (JobEndpoints.Generation generation :
-        source.generations().subList(knownCount, source.generations().size())) {
-      List<PartitionStream> streams = new ArrayList<>();
-      for (TaskId task : session.routes.listTasks(generation.groupId())) {
-        StreamPosition start = acknowledgedPositions.getOrDefault(task, StreamPosition.START);
-        streams.add(new PartitionStream(session, task, start, requireNonNull(states.get(task))));
-      }
-      generations.add(new StreamGroup(streams, session.routes.getRangeMap(generation.groupId())));
-    }
-    // A cluster that was restored from older disks may lack a whole generation.
-    acknowledgedPositions.forEach(
+  /** Returns a new overlap from the producer's start to the counted positions. */
+  CountedOverlap createCountedOverlap() {
+    long jobId = session.routes.getJobId();
+    Map<TaskId, StreamPosition> storedPositions =
+        new CountedOverlap(jobId, stored.getCountedPositions(), Map.of()).getStoredPositions();
+    Map<TaskId, StreamPosition> start =
+        settings.start().coverage().isPresent() ? storedPositions : getCountedStart();
+    start.forEach(
         (task, position) -> {
-          if (!states.containsKey(task)) {
-            throw session.createPositionError(task, 0, position.recordCount());
+          long storedCount = storedPositions.getOrDefault(task, StreamPosition.START).recordCount();
+          if (storedCount < position.recordCount()) {
+            throw session.createPositionError("task " + task, storedCount, position.recordCount());
           }
         });
-    if (knownCount > 0) {
-      rerouteRecords(knownCount - 1, states);
+    CountedOverlap overlap = new CountedOverlap(jobId, stored.getCountedPositions(), start);
+    if (overlap.hasMismatch()) {
+      throw session.createMismatchError("differs from");
     }
+    return overlap;
   }
 
-  /** Returns whether a late grant shows more stored records than this instance has appended. */
-  boolean extendOverlap(TaskId task) {
-    boolean isExtended = getCurrentStreams().get(task.partition()).extendOverlap();
-    if (isExtended) {
-      generations.get(generations.size() - 1).recountOverlap();
-    }
-    return isExtended;
+  /** Moves the records that the old ranges did not store to those that have replaced them. */
+  void replaceRanges(JobEndpoints.Endpoint source, Map<TaskId, ProducerRequest.Response> states) {
+    stored = new StoredRanges(session.routes, states);
+    getStreams()
+        .forEach(stream -> requireStored(stream.range, stream.sender.getAcknowledgedSequence()));
+    List<UnacknowledgedRecords> unacknowledged =
+        getStreams().stream().map(PartitionStream::removeRecords).toList();
+    splitter = createStreams(source, states);
+    rerouteRecords(unacknowledged);
   }
 
-  void appendRecords(RecordBuffer records) {
-    // Spans of overlap cannot be acknowledged one by one, and there may be any number of them.
-    Span span = spans.peekLast();
-    if (span == null || span.routingHashes.length > 0 || getOverlapCount() == 0) {
-      span = new Span();
-      spans.add(span);
+  /** Takes the grant of a task that was suspended. An earlier instance may have used it since. */
+  void acceptGrant(TaskId task, ProducerRequest.Response grant) {
+    PartitionStream stream = requireNonNull(streams.get(task));
+    UnacknowledgedRecords unacknowledged = stream.removeRecords();
+    stream.acceptGrant(grant);
+    ungrantedCount--;
+    stored.addResponse(stream.range, grant);
+    expectStoredPrefixes(stream.range);
+    rerouteRecords(List.of(unacknowledged));
+  }
+
+  void finishAcknowledgedParts(TaskId task) {
+    requireNonNull(streams.get(task)).finishAcknowledgedParts();
+  }
+
+  /** Adds at least one record. {@code ownChecksum} applies to records with their own numbers. */
+  void appendRecords(RecordBuffer records, int ownChecksum) {
+    // A prefix cannot end within the overlap, which may have any number of appends.
+    if (!isSpanOpen) {
+      spans.add(new Span());
     }
-    appendedCount += records.getRecordCount();
-    span.endSequence = appendedCount;
-    routeRecords(records, 0, span);
-    if (session.batchBytes + spanBytes - maxPinnedBytes > 0 && getOverlapCount() > 0) {
+    Span span = spans.getLast();
+    appendedCount = records.getSequence(records.getRecordCount() - 1) + 1;
+    RecordBuffer remaining =
+        settings.hasOwnSequences() ? records : verifier.addRecords(records, ungrantedCount > 0);
+    span.end =
+        settings.hasOwnSequences()
+            ? new StreamPosition(appendedCount, ownChecksum)
+            : verifier.getPosition();
+    int previousPendingCount = span.pendingCount;
+    routeRecords(remaining, span.end, span);
+    // Behind a stalled range, the span retains an entry for each of the others.
+    int addedBytes = (span.pendingCount - previousPendingCount) * SPAN_ENTRY_BYTES;
+    span.byteCount += addedBytes;
+    spanBytes += addedBytes;
+    isSpanOpen = getOverlapCount() > 0;
+    if (isSpanOpen && session.batchBytes > maxPinnedBytes) {
       throw new RequestException(
           ProducerErrors.UNVERIFIABLE_REPEAT,
           ("new records have filled the buffer, but %s that producer \"%s\" already sent were not repeated;"
@@ -182,79 +209,78 @@ final class ProducerSequence {
 
   /** Extends the acknowledged prefix as far as possible, and returns whether it grew. */
   boolean advancePrefix() {
-    long previousCount = acknowledgedCount;
-    while (!spans.isEmpty() && isAcknowledged(spans.element())) {
+    long previousCount = getAcknowledgedCount();
+    while (!spans.isEmpty() && spans.element().pendingCount == 0 && getOverlapCount() == 0) {
       Span span = spans.remove();
-      spanBytes -= span.computeCost();
-      span.endPositions.forEach((stream, end) -> acknowledgedPositions.put(stream.task, end));
-      acknowledgedCount = span.endSequence;
+      span.storedSequences.forEach(this::raiseAcknowledgedSequence);
+      acknowledged = span.end;
+      spanBytes -= span.byteCount;
     }
-    session.recordCapacity(getBufferedBytes() < bufferLimitBytes);
-    return acknowledgedCount > previousCount;
+    verifier.removeHistoryBefore(getAcknowledgedCount());
+    session.recordCapacity(getBufferedBytes() < settings.bufferBytes());
+    return getAcknowledgedCount() > previousCount;
   }
 
-  private static boolean isAcknowledged(Span span) {
-    for (Map.Entry<PartitionStream, StreamPosition> end : span.endPositions.entrySet()) {
-      if (!end.getKey().isAcknowledged(end.getValue())) {
-        return false;
-      }
-    }
-    return true;
+  private long countRetainedBytes() {
+    return session.batchBytes + spanBytes + verifier.getHistoryBytes();
   }
 
-  private void routeRecords(RecordBuffer records, int firstGenerationIndex, Span span) {
-    List<StreamGroup> candidates = generations.subList(firstGenerationIndex, generations.size());
-    RecordBuffer remaining = records;
-    for (StreamGroup generation : candidates) {
-      remaining = generation.skipOverlap(remaining);
-    }
-    candidates.get(candidates.size() - 1).appendRecords(remaining);
-    spanBytes -= span.computeCost();
-    span.routingHashes = remaining.copyRoutingHashes();
-    for (StreamGroup generation : candidates) {
-      generation.getStreams().forEach(stream -> stream.reportPosition(span.endPositions));
-    }
-    spanBytes += span.computeCost();
+  /** The resume token may be that of a job from whose backup this one was restored. */
+  private Map<TaskId, StreamPosition> getCountedStart() {
+    Map<TaskId, StreamPosition> positions = new TreeMap<>();
+    settings
+        .start()
+        .countedPositions()
+        .forEach(
+            (task, position) -> positions.put(task.withJobId(session.routes.getJobId()), position));
+    return positions;
   }
 
-  /** Routes what a retired generation did not store again, in source order. */
-  private void rerouteRecords(int retiredIndex, Map<TaskId, ProducerRequest.Response> states) {
-    StreamGroup retired = generations.get(retiredIndex);
-    List<PartitionStream> streams = retired.getStreams();
-    // For each partition, how many of the spans' records it did store. They come first.
-    long[] storedCounts = new long[streams.size()];
-    for (Span span : spans) {
-      for (int routingHash : span.routingHashes) {
-        storedCounts[retired.selectPartition(routingHash)]++;
-      }
+  private BatchSplitter createStreams(
+      JobEndpoints.Endpoint source, Map<TaskId, ProducerRequest.Response> states) {
+    // A range that has lost acknowledged records would take the next batch for complete.
+    RangeSequence.listPieces(acknowledgedSequences, 0)
+        .forEach(each -> requireStored(each.range(), each.sequence()));
+    expectStoredPrefixes(HashRange.FULL);
+    int groupId = source.getCurrentGeneration().groupId();
+    RangeMap rangeMap = session.routes.getRangeMap(groupId);
+    streams = new LinkedHashMap<>();
+    for (RangeMap.Entry entry : rangeMap.entries()) {
+      TaskId task = new TaskId(session.routes.getJobId(), groupId, entry.partition());
+      streams.put(
+          task,
+          new PartitionStream(session, task, entry.range(), requireNonNull(states.get(task))));
     }
-    List<RecordCursor> unstored = new ArrayList<>();
-    for (PartitionStream stream : streams) {
-      long previousCount = stream.getAppendedCount();
-      unstored.add(
-          new RecordCursor(stream.truncateTo(requireNonNull(states.get(stream.task)).position())));
-      storedCounts[stream.task.partition()] -= previousCount - stream.getAppendedCount();
+    ungrantedCount =
+        (int) getStreams().stream().filter(stream -> !stream.sender.hasGrant()).count();
+    return new BatchSplitter(rangeMap, List.copyOf(getStreams()));
+  }
+
+  private void expectStoredPrefixes(HashRange range) {
+    if (!settings.hasOwnSequences()) {
+      stored
+          .listPositions(range)
+          .forEach(position -> verifier.expectPrefix(position.getSentPrefix()));
     }
-    retired.recountOverlap();
-    for (Span span : spans) {
-      RecordBuffer records = new RecordBuffer();
-      for (int routingHash : span.routingHashes) {
-        int partition = retired.selectPartition(routingHash);
-        RecordCursor cursor = unstored.get(partition);
-        if (storedCounts[partition]-- <= 0) {
-          if (!cursor.advance()) {
-            throw new IllegalStateException(
-                "an unstored record of partition " + partition + " is not buffered");
-          }
-          records.addRecord(routingHash, cursor.getArray(), cursor.getOffset(), cursor.getLength());
-        }
-      }
-      for (PartitionStream stream : streams) {
-        StreamPosition stored = stream.getStoredPosition();
-        span.endPositions.computeIfPresent(
-            stream, (unused, end) -> end.recordCount() > stored.recordCount() ? stored : end);
-      }
-      routeRecords(records, retiredIndex + 1, span);
+  }
+
+  private void requireStored(HashRange range, long sequence) {
+    long storedSequence = stored.getLowestSequence(range);
+    if (storedSequence < sequence) {
+      throw session.createPositionError("hash range " + range, storedSequence, sequence);
     }
+  }
+
+  private void rerouteRecords(List<UnacknowledgedRecords> unacknowledged) {
+    UnacknowledgedRecords.mergeRecords(
+        unacknowledged, (part, records) -> routeRecords(records, part.end(), part.span()));
+  }
+
+  private void routeRecords(RecordBuffer records, StreamPosition end, Span span) {
+    splitter.splitRecords(stored.removeStoredRecords(records, span), end, span);
+  }
+
+  private void raiseAcknowledgedSequence(HashRange range, long sequence) {
+    acknowledgedSequences.updateValues(range, known -> Math.max(known, sequence));
   }
 }

@@ -85,7 +85,7 @@ final class ProducerSession {
   }
 
   /**
-   * Reads the producer's epoch and position at every partition, then claims the current generation.
+   * Reads the producer's epoch at every task that has its positions, then claims the current ones.
    * A previous handshake that is still running is abandoned.
    */
   CompletableFuture<Map<TaskId, ProducerRequest.Response>> claimPartitions(
@@ -150,11 +150,11 @@ final class ProducerSession {
             .formatted(difference, producerId, sourceName));
   }
 
-  RequestException createPositionError(TaskId task, long storedCount, long acknowledgedCount) {
+  RequestException createPositionError(String holder, long storedCount, long acknowledgedCount) {
     return new RequestException(
         ProducerErrors.POSITION_AHEAD,
-        "task %s has %s records of producer \"%s\", but %s were acknowledged"
-                .formatted(task, storedCount, producerId, acknowledgedCount)
+        "%s is at record %s of producer \"%s\", but was acknowledged up to %s"
+                .formatted(holder, storedCount, producerId, acknowledgedCount)
             + routes.getOrigins().stream()
                 .map(origin -> "; the job was restored from backup " + origin.backupId())
                 .reduce("", (older, newer) -> newer));

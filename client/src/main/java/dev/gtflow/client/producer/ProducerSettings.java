@@ -19,7 +19,8 @@ public record ProducerSettings(
     Optional<Duration> linger,
     long bufferBytes,
     LongConsumer acknowledgmentListener,
-    boolean isCompressed) {
+    boolean isCompressed,
+    boolean hasOwnSequences) {
   public static final long DEFAULT_BUFFER_BYTES =
       Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 4);
 }

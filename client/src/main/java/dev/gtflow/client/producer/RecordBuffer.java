@@ -4,18 +4,22 @@ import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.format.LineEncoder;
 import dev.gtflow.api.internal.graph.KeyExtractor;
 import dev.gtflow.api.internal.graph.SourceKeyRule;
-import dev.gtflow.protocol.range.RangeLookup;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
 import java.util.Arrays;
 
-/** Length-prefixed records in source order, each with its routing hash. Reusable. */
+/** Length-prefixed records in source order, each with its routing hash and number. Reusable. */
 public final class RecordBuffer {
   private static final int MAX_PREFIX_BYTES = 3;
 
   private byte[] array = new byte[256];
   private int[] ends = new int[16];
   private int[] routingHashes = new int[16];
+
+  /** Empty while the records are numbered consecutively from {@link #firstSequence}. */
+  private long[] sequences = {};
+
+  private long firstSequence;
   private int recordCount;
   private int byteCount;
 
@@ -68,10 +72,6 @@ public final class RecordBuffer {
     return new Bytes(array, 0, byteCount);
   }
 
-  public int selectPartition(int index, RangeLookup ranges) {
-    return ranges.selectPartition(routingHashes[index]);
-  }
-
   public void clear() {
     recordCount = 0;
     byteCount = 0;
@@ -82,24 +82,42 @@ public final class RecordBuffer {
     return new Bytes(array, getStart(index), getEnd(index) - getStart(index));
   }
 
-  /** Copies a record of another buffer. */
-  public void copyRecord(RecordBuffer source, int index) {
+  public long getSequence(int index) {
+    return sequences.length == 0 ? firstSequence + index : sequences[index];
+  }
+
+  /** Numbers the records consecutively, unless they have numbers of their own. */
+  public void setFirstSequence(long sequence) {
+    firstSequence = sequence;
+  }
+
+  /** Numbers the last record. If one record of a buffer has its own number, all must. */
+  public void setLastSequence(long sequence) {
+    if (sequences.length < recordCount) {
+      sequences = Arrays.copyOf(sequences, ends.length);
+    }
+    sequences[recordCount - 1] = sequence;
+  }
+
+  /** Copies a record of another buffer, with its number. */
+  void copyRecord(RecordBuffer source, int index) {
     int length = source.getEnd(index) - source.getStart(index);
     ensureCapacity(length);
     System.arraycopy(source.array, source.getStart(index), array, byteCount, length);
     byteCount += length;
     ends[recordCount] = byteCount;
     routingHashes[recordCount++] = source.routingHashes[index];
+    setLastSequence(source.getSequence(index));
   }
 
-  /** Spreads unkeyed records by their index, so that a restarted producer routes them alike. */
-  public void assignRoutingHashes(long firstSequence, int seed) {
+  /** Spreads unkeyed records by their number, so that a restarted producer routes them alike. */
+  public void assignRoutingHashes(int seed) {
     for (int index = 0; index < recordCount; index++) {
-      routingHashes[index] = computeUnkeyedHash(firstSequence + index, seed);
+      routingHashes[index] = computeUnkeyedHash(getSequence(index), seed);
     }
   }
 
-  static int computeUnkeyedHash(long sequence, int seed) {
+  public static int computeUnkeyedHash(long sequence, int seed) {
     // Runs of 16 keep a slow producer's batches together; the golden ratio spreads runs evenly.
     return ((int) (sequence >>> 4) + seed) * 0x9E3779B9;
   }
@@ -117,12 +135,8 @@ public final class RecordBuffer {
     return ends[index];
   }
 
-  int getRoutingHash(int index) {
+  public int getRoutingHash(int index) {
     return routingHashes[index];
-  }
-
-  int[] copyRoutingHashes() {
-    return Arrays.copyOf(routingHashes, recordCount);
   }
 
   private void ensureCapacity(int addedBytes) {

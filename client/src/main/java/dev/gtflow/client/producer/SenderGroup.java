@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Drives a producer instance's senders to the current partitions of its source: their statuses,
@@ -43,7 +42,7 @@ final class SenderGroup {
    * Creates a group that sends no record before the first call of {@link #sendBatches}.
    *
    * @param guard runs a step at once, and ends the producer if it throws a {@link RequestException}
-   * @param progressListener called when a sender's acknowledged count may have risen
+   * @param progressListener called when a sender's acknowledged sequence may have risen
    */
   SenderGroup(ProducerSession session, Executor guard, Consumer<PartitionSender> progressListener) {
     this.session = session;
@@ -63,17 +62,30 @@ final class SenderGroup {
     scheduleKeepAlive();
   }
 
-  /** Adds a sender, and claims its partition if it has no grant. */
   void addSender(PartitionSender sender) {
     senders.put(sender.getTask(), sender);
-    if (!sender.hasGrant()) {
-      CompletableFuture<ProducerRequest.Response> claim = session.claimPartition(sender.getTask());
-      subscriptions.add(() -> claim.cancel(false));
-      Futures.onCompletion(
-          claim,
-          (grant, cause) ->
-              loop.execute(() -> guard.execute(() -> finishClaim(sender, grant, cause))));
-    }
+  }
+
+  /** Claims the task of a sender without a grant, which {@code grantConsumer} must pass to it. */
+  void claimPartition(PartitionSender sender, Consumer<ProducerRequest.Response> grantConsumer) {
+    CompletableFuture<ProducerRequest.Response> claim = session.claimPartition(sender.getTask());
+    subscriptions.add(() -> claim.cancel(false));
+    Futures.onCompletion(
+        claim,
+        (grant, cause) ->
+            loop.execute(
+                () ->
+                    guard.execute(
+                        () -> {
+                          if (senders.isEmpty()) {
+                            return;
+                          }
+                          if (cause != null) {
+                            throw RequestException.from(cause);
+                          }
+                          grantConsumer.accept(grant);
+                          continueSending(sender);
+                        })));
   }
 
   void sendBatches() {
@@ -102,18 +114,6 @@ final class SenderGroup {
     keepAliveTimer.cancel();
     senders.values().forEach(PartitionSender::cancelBackoff);
     senders.clear();
-  }
-
-  private void finishClaim(
-      PartitionSender sender, ProducerRequest.Response grant, @Nullable Throwable cause) {
-    if (senders.isEmpty()) {
-      return;
-    }
-    if (cause != null) {
-      throw RequestException.from(cause);
-    }
-    sender.acceptGrant(grant);
-    continueSending(sender);
   }
 
   private void handleStatus(ProduceStatus status) {

@@ -190,6 +190,15 @@ public final class RouteWatcher {
         .toList();
   }
 
+  /** Returns the generations of {@code source} whose tasks have its producers' positions. */
+  public List<JobEndpoints.Generation> listProducerGenerations(JobEndpoints.Endpoint source) {
+    int firstGroupId =
+        Math.min(getEndpoints().firstProducerGroupId(), source.getCurrentGeneration().groupId());
+    return source.generations().stream()
+        .filter(generation -> generation.groupId() >= firstGroupId)
+        .toList();
+  }
+
   /** Returns the jobs from whose backups the resolved job descends, oldest first. */
   public List<JobOrigin> getOrigins() {
     return getEndpoints().origins();

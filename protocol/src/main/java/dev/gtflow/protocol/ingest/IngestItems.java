@@ -30,6 +30,7 @@ public final class IngestItems {
     writeMillis(writer, message.blockedNanos());
     writePosition(writer, message.batch().start());
     writePosition(writer, message.batch().end());
+    writer.writeBytes(message.batch().sequenceGaps());
     writer.writeBytes(message.batch().records());
     writer.writeVarInt(message.batch().uncompressedBytes());
   }
@@ -48,7 +49,11 @@ public final class IngestItems {
         readNanos(reader),
         readNanos(reader),
         new StreamBatch(
-            readPosition(reader), readPosition(reader), reader.readBytes(), reader.readVarInt()));
+            readPosition(reader),
+            readPosition(reader),
+            reader.readBytes(),
+            reader.readBytes(),
+            reader.readVarInt()));
   }
 
   @SuppressWarnings("EnumOrdinal") // The constants' order is a wire format.
@@ -60,9 +65,9 @@ public final class IngestItems {
     writer.writeVarLong(status.taskEpoch());
     writer.writeByte(status.code().ordinal());
     writer.writeVarInt(status.attempt());
-    writer.writeVarLong(status.receivedCount());
-    writer.writeVarLong(status.processedCount());
-    writer.writeVarLong(status.durableCount());
+    writer.writeVarLong(status.receivedSequence());
+    writer.writeVarLong(status.processedSequence());
+    writer.writeVarLong(status.durableSequence());
     writer.writeVarInt(status.windowBytes());
     writer.writeVarInt(status.senderCount());
     writer.writeVarLong(status.checkpointIntervalNanos());
@@ -88,13 +93,15 @@ public final class IngestItems {
     return new WireReader(item).readFixedLong();
   }
 
-  public static void writePosition(WireWriter writer, StreamPosition position) {
-    writer.writeVarLong(position.recordCount());
-    writer.writeFixedInt(position.hash());
+  public static void writePosition(WireWriter writer, ProducerPosition position) {
+    writer.writeVarLong(position.sequence());
+    writer.writeVarLong(position.sentCount() - position.sequence());
+    writer.writeFixedInt(position.checksum());
   }
 
-  public static StreamPosition readPosition(WireReader reader) {
-    return new StreamPosition(reader.readVarLong(), reader.readFixedInt());
+  public static ProducerPosition readPosition(WireReader reader) {
+    long sequence = reader.readVarLong();
+    return new ProducerPosition(sequence, sequence + reader.readVarLong(), reader.readFixedInt());
   }
 
   private static void writeMillis(WireWriter writer, long nanos) {

@@ -8,8 +8,9 @@ import dev.gtflow.protocol.net.MessageType;
  * A task's progress on one producer's records.
  *
  * @param attempt for a refusal, that of the refused batch
- * @param durableCount the acknowledgment: records covered by a durable checkpoint
- * @param windowBytes how much the producer may send beyond {@code processedCount}
+ * @param durableSequence the acknowledgment: a durable checkpoint covers the task's records below
+ *     it
+ * @param windowBytes how much the producer may send beyond {@code processedSequence}
  * @param senderCount about how many producers are sending to the task
  * @param checkpointIntervalNanos the task checkpoints shortly after each multiple of this on the
  *     wall clock
@@ -21,14 +22,14 @@ public record ProduceStatus(
     long instanceId,
     Code code,
     int attempt,
-    long receivedCount,
-    long processedCount,
-    long durableCount,
+    long receivedSequence,
+    long processedSequence,
+    long durableSequence,
     int windowBytes,
     int senderCount,
     long checkpointIntervalNanos)
     implements Message {
-  /** Why the status was sent. The counts are valid for the first three codes only. */
+  /** Why the status was sent. The sequences are valid for the first three codes only. */
   public enum Code {
     PROGRESS,
     /** A batch was refused because its predecessor is missing. */
@@ -43,7 +44,7 @@ public record ProduceStatus(
     MISMATCH
   }
 
-  /** Creates a refusal that has no counts. */
+  /** Creates a refusal that has no sequences. */
   public static ProduceStatus createRefusal(ProduceBatch message, long taskEpoch, Code code) {
     return new ProduceStatus(
         message.partition().task(),

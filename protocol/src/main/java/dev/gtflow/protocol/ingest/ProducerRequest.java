@@ -57,15 +57,16 @@ public record ProducerRequest(
   /**
    * The producer's durable state.
    *
-   * @param grantId identifies a successful claim, and batches must carry it; for a probe, an unused
-   *     one that is higher than all earlier ones
+   * @param grantId identifies a successful claim, and batches must carry it; for a probe, a number
+   *     above all earlier ones and above the epochs that the task has inherited
    */
   public record Response(
       long taskEpoch,
       boolean isSuspended,
       long producerEpoch,
       long grantId,
-      StreamPosition position)
+      ProducerPosition position,
+      InheritedPositions inherited)
       implements TaskResponse {}
 
   public static String formatAnonymousId(long instanceId) {

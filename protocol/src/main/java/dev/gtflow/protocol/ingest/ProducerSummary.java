@@ -3,6 +3,7 @@ package dev.gtflow.protocol.ingest;
 /**
  * What a source knows of one producer id.
  *
+ * @param recordCount the number after the producer's last stored record
  * @param idleMinutes how long the job has run since the producer last contacted it
  */
 public record ProducerSummary(String id, boolean usesHttp, long recordCount, long idleMinutes) {
@@ -11,7 +12,7 @@ public record ProducerSummary(String id, boolean usesHttp, long recordCount, lon
     return new ProducerSummary(
         id,
         usesHttp || other.usesHttp,
-        recordCount + other.recordCount,
+        Math.max(recordCount, other.recordCount),
         Math.min(idleMinutes, other.idleMinutes));
   }
 

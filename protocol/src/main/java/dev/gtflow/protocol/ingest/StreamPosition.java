@@ -4,7 +4,7 @@ import dev.gtflow.protocol.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A prefix of the records that one producer has for one partition.
+ * A prefix of a stream of records.
  *
  * @param hash the CRC32C of those records with their length prefixes, so it does not depend on how
  *     they were divided into batches

@@ -1,6 +1,7 @@
 package dev.gtflow.protocol.range;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Finds the owner of a routing hash in a {@link RangeMap}, for each record. Immutable. */
@@ -14,9 +15,22 @@ public final class RangeLookup {
   private final int[] partitions;
 
   public RangeLookup(RangeMap map) {
-    rangeCount = map.entries().size();
-    ends = map.entries().stream().mapToLong(entry -> entry.range().end()).toArray();
-    partitions = map.entries().stream().mapToInt(RangeMap.Entry::partition).toArray();
+    this(
+        map.entries().stream().mapToLong(entry -> entry.range().end()).toArray(),
+        map.entries().stream().mapToInt(RangeMap.Entry::partition).toArray());
+  }
+
+  /** Numbers {@code ranges}, which divide all hashes in order, from 0. */
+  public RangeLookup(List<HashRange> ranges) {
+    this(
+        ranges.stream().mapToLong(HashRange::end).toArray(),
+        IntStream.range(0, ranges.size()).toArray());
+  }
+
+  private RangeLookup(long[] ends, int[] partitions) {
+    this.ends = ends;
+    this.partitions = partitions;
+    rangeCount = ends.length;
     isEqual =
         IntStream.range(0, rangeCount)
             .allMatch(

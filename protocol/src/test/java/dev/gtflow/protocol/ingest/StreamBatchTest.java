@@ -5,15 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.MalformedDataException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamBatchTest {
   private static final Bytes EMPTY_RECORDS = Bytes.wrap(new byte[1_000]);
-  private static final StreamPosition END = StreamPosition.START.advance(EMPTY_RECORDS, 1_000);
+  private static final Bytes GAPS = Bytes.wrap(new byte[1_000]);
+  private static final ProducerPosition END = new ProducerPosition(1_000, 1_000, 0);
   private static final StreamBatch COMPRESSED =
-      new StreamBatch(StreamPosition.START, END, EMPTY_RECORDS).compress();
+      new StreamBatch(ProducerPosition.START, END, GAPS, EMPTY_RECORDS).compress();
 
   @Test
   void compressionRoundTrips() {
@@ -25,7 +27,7 @@ class StreamBatchTest {
   @ValueSource(ints = {0, 999, 1_001})
   void rejectsWrongUncompressedSize(int uncompressedBytes) {
     StreamBatch batch =
-        new StreamBatch(StreamPosition.START, END, COMPRESSED.records(), uncompressedBytes);
+        new StreamBatch(ProducerPosition.START, END, GAPS, COMPRESSED.records(), uncompressedBytes);
 
     assertThatThrownBy(batch::decodeRecords).isInstanceOf(MalformedDataException.class);
   }
@@ -34,7 +36,19 @@ class StreamBatchTest {
   void rejectsSizeAboveTheLimitBeforeAllocating() {
     assertThatThrownBy(
             () ->
-                new StreamBatch(StreamPosition.START, END, COMPRESSED.records(), Integer.MAX_VALUE))
+                new StreamBatch(
+                    ProducerPosition.START, END, GAPS, COMPRESSED.records(), Integer.MAX_VALUE))
         .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void rejectsNumbersThatDoNotMatchTheRecordsOrTheInterval() {
+    for (StreamBatch batch :
+        List.of(
+            new StreamBatch(ProducerPosition.START, END, GAPS.slice(0, 999), EMPTY_RECORDS),
+            new StreamBatch(ProducerPosition.START, END, GAPS, EMPTY_RECORDS.slice(0, 999)),
+            new StreamBatch(ProducerPosition.START, END.withSequence(999), GAPS, EMPTY_RECORDS))) {
+      assertThatThrownBy(batch::decodeRecords).isInstanceOf(MalformedDataException.class);
+    }
   }
 }

@@ -85,7 +85,7 @@ final class LogFollower {
     StateTransfer.fetchPage(
             services,
             new ReadCheckpoints(
-                spec.id(), spec.epoch() - 1, /* needsKeyedState= */ !spec.isRetired(), nextIndex),
+                spec.id(), spec.epoch() - 1, /* isImport= */ !spec.isRetired(), nextIndex),
             () -> !isStopped && loop.nowNanos() < deadlineNanos)
         // A future would swallow an exception of the handlers.
         .whenComplete(

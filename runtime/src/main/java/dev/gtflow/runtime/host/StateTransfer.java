@@ -31,11 +31,11 @@ final class StateTransfer {
    * Reads a page.
    *
    * @param minEpoch excludes an owner that has not yet become read-only
-   * @param needsKeyedState excludes a retired task, which discards that state. An importing task
-   *     whose node has not yet seen the end of its repartitioning can still commit.
+   * @param isImport excludes a task that discards the state which it has passed on. An importing
+   *     task whose node has not yet seen the end of its repartitioning can still commit.
    */
   @MessageType(id = 390)
-  record ReadCheckpoints(TaskId task, long minEpoch, boolean needsKeyedState, long fromIndex)
+  record ReadCheckpoints(TaskId task, long minEpoch, boolean isImport, long fromIndex)
       implements Message {}
 
   private StateTransfer() {}
@@ -54,7 +54,7 @@ final class StateTransfer {
     Log log =
         task == null
                 || task.getSpec().epoch() < request.minEpoch()
-                || (request.needsKeyedState() && task.getSpec().isRetired())
+                || (request.isImport() && task.getSpec().hasPassedOnState())
             ? null
             : task.findCheckpointLog();
     if (log == null) {

@@ -18,6 +18,7 @@ import dev.gtflow.runtime.spec.TaskPhase;
 import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.StateMemory;
 import dev.gtflow.runtime.task.Task;
+import dev.gtflow.runtime.task.TaskContext;
 import dev.gtflow.storage.Log;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -152,7 +153,8 @@ final class TaskHandle {
         .execute(
             () -> {
               suspensionCause.ifPresent(task::suspend);
-              task.start(context -> plugins.forEach(plugin -> plugin.install(context)), code);
+              task.start(
+                  context -> plugins.forEach(plugin -> installPlugin(plugin, context)), code);
             });
   }
 
@@ -284,5 +286,13 @@ final class TaskHandle {
       }
     }
     return locations;
+  }
+
+  private void installPlugin(TaskPlugin plugin, TaskContext context) {
+    if (spec.isImporting()) {
+      plugin.installImport(context);
+    } else {
+      plugin.install(context);
+    }
   }
 }

@@ -12,4 +12,10 @@ public interface TaskPlugin {
    * checkpoint participants, source queues and sink writers here.
    */
   void install(TaskContext context);
+
+  /**
+   * Called instead of {@link #install} for the epochs in which a new task of a repartitioning only
+   * imports state. The participants that it registers become part of the task's first snapshot.
+   */
+  default void installImport(TaskContext context) {}
 }

@@ -184,8 +184,7 @@ final class TaskResources implements HostPort {
         services.cluster().findAssignment(source).map(TaskAssignment::epoch).orElse(Long.MAX_VALUE);
     return StateTransfer.fetchPage(
             services,
-            new StateTransfer.ReadCheckpoints(
-                source, epoch, /* needsKeyedState= */ true, fromIndex),
+            new StateTransfer.ReadCheckpoints(source, epoch, /* isImport= */ true, fromIndex),
             () -> !isClosed)
         .thenApply(page -> page.entries().isEmpty() ? Optional.empty() : Optional.of(page));
   }

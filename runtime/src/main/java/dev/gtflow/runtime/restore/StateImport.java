@@ -30,9 +30,11 @@ import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.StateMemory;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -40,6 +42,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 
@@ -67,6 +70,8 @@ public final class StateImport {
   /** By stage, the earliest time of an event that comes from another partition. */
   private final Map<String, Long> reroutedMillisByStage = new TreeMap<>();
 
+  private final Map<TaskId, List<ParentSection>> unreadSections = new TreeMap<>();
+
   public StateImport(
       TaskSpec spec,
       OperatorChain operators,
@@ -89,7 +94,11 @@ public final class StateImport {
     hasNewCode = definition.reconfiguration().orElseThrow().upgrade().isPresent();
   }
 
-  public CompletableFuture<Void> importState() {
+  /** Also reads {@code sections}, in the same pass where their task has state for this one. */
+  public CompletableFuture<Void> importState(List<ParentSection> sections) {
+    sections.forEach(
+        section ->
+            unreadSections.computeIfAbsent(section.task(), task -> new ArrayList<>()).add(section));
 
     CompletableFuture<Void> imported = CompletableFuture.completedFuture(null);
     Optional<MigrationRules> rules =
@@ -114,6 +123,14 @@ public final class StateImport {
                         ? migratePartition(source, oldRange, oldChain, rules.get())
                         : importPartition(source, oldRange));
       }
+    }
+    for (TaskId parent : List.copyOf(unreadSections.keySet())) {
+      imported =
+          imported.thenCompose(
+              previous ->
+                  unreadSections.containsKey(parent)
+                      ? replayParent(parent, Map.of(), name -> true)
+                      : CompletableFuture.completedFuture(null));
     }
     return imported
         .thenRun(store::finishReplay)
@@ -146,14 +163,14 @@ public final class StateImport {
             checkMemory();
           }
         };
-    return new CheckpointReplay(
+    return replayParent(
+            source,
             Map.<String, SectionConsumer>of(
                 SectionNames.KEYED_STATE,
                 keyedState,
                 InputBacklog.SECTION_NAME,
                 backlog::importSection),
             name -> SectionNames.isChannelSection(name) || isEndpointSection(name))
-        .replaySource(checkpointsByTask.apply(source))
         .thenRun(
             () ->
                 backlog.finishImport(
@@ -188,10 +205,10 @@ public final class StateImport {
           checkMemory();
         };
     InputBacklog oldBacklog = new InputBacklog();
-    return new CheckpointReplay(
+    return replayParent(
+            source,
             Map.of(SectionNames.KEYED_STATE, keyedState, InputBacklog.SECTION_NAME, oldBacklog),
             name -> SectionNames.isChannelSection(name) || isEndpointSection(name))
-        .replaySource(checkpointsByTask.apply(source))
         .thenRun(
             () -> {
               long waitingCount = oldBacklog.countRecords(Set.of());
@@ -205,7 +222,18 @@ public final class StateImport {
             });
   }
 
-  /** These sections stay with the retired task. */
+  private CompletableFuture<Void> replayParent(
+      TaskId parent, Map<String, SectionConsumer> stateConsumers, Predicate<String> isUnused) {
+    List<ParentSection> sections =
+        Objects.requireNonNullElse(unreadSections.remove(parent), List.of());
+    Map<String, SectionConsumer> consumers = new HashMap<>(stateConsumers);
+    sections.forEach(section -> consumers.put(section.name(), section.consumer()));
+    return new CheckpointReplay(consumers, isUnused)
+        .replaySource(checkpointsByTask.apply(parent))
+        .thenRun(() -> sections.forEach(section -> section.endListener().run()));
+  }
+
+  /** These sections belong to plugins, which import them or leave them with the retired task. */
   private static boolean isEndpointSection(String name) {
     return name.startsWith("source/")
         || name.startsWith(SectionNames.SOURCE_SAMPLE_PREFIX)

@@ -79,6 +79,9 @@ public final class TaskRestorer {
           && JobDefinitions.decodeDefinition(spec.job()).isRemovedEndpoint(parts.get(1), -1)) {
         return true;
       }
+      if (parts.size() == 2 && parts.get(0).equals("source") && spec.hasPassedOnState()) {
+        return true;
+      }
     }
     return !participants.containsKey(SectionNames.KEYED_STATE)
         && (name.equals(SectionNames.KEYED_STATE)

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.ingest.ProducerErrors;
+import dev.gtflow.protocol.ingest.ProducerPosition;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.metrics.Metrics;
@@ -46,6 +47,7 @@ public final class HttpProducerTable {
             settings.maxProducerCount(),
             archiveMemory,
             context::getFeatureLevel,
+            PositionConverter.WHOLE_STREAM,
             entry -> {
               if (entry.isArchived && !isActive(entry.id)) {
                 archiveListener.accept(entry.id);
@@ -76,10 +78,10 @@ public final class HttpProducerTable {
     }
     if (entry != null && entry.registration.equals(RESERVED)) {
       table.recordContact(entry);
-      return Optional.of(entry.received);
+      return Optional.of(entry.received.getSentPrefix());
     }
     return isReserved
-        ? Optional.of(table.register(producerId, RESERVED).received)
+        ? Optional.of(table.register(producerId, RESERVED).received.getSentPrefix())
         : Optional.empty();
   }
 
@@ -93,14 +95,14 @@ public final class HttpProducerTable {
   }
 
   public long getDurableCount(String producerId) {
-    return requireNonNull(table.findAnyEntry(producerId)).durable.recordCount();
+    return requireNonNull(table.findAnyEntry(producerId)).durable.sequence();
   }
 
   /** Moves a position that {@link #findPosition} has just returned. */
   public void setPosition(String producerId, StreamPosition position) {
     ProducerEntry entry = requireNonNull(table.findEntry(producerId));
-    entry.received = position;
-    entry.processed = position;
+    entry.received = new ProducerPosition(position);
+    entry.processed = entry.received;
     table.markChanged(entry);
   }
 
@@ -108,7 +110,14 @@ public final class HttpProducerTable {
   public void restorePosition(String producerId, StreamPosition position) {
     table.restoreRow(
         new ProducerTable.Row(
-            producerId, Registration.createWithoutGrant(Kind.HTTP), position, 0, false));
+            producerId,
+            Registration.createWithoutGrant(Kind.HTTP),
+            position,
+            0,
+            false,
+            0,
+            Optional.empty()),
+        /* isConverted= */ true);
   }
 
   private boolean isActive(String producerId) {

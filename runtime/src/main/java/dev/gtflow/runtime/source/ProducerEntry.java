@@ -1,13 +1,14 @@
 package dev.gtflow.runtime.source;
 
+import dev.gtflow.protocol.ingest.InheritedPositions;
+import dev.gtflow.protocol.ingest.ProducerPosition;
 import dev.gtflow.protocol.ingest.ProducerRequest;
-import dev.gtflow.protocol.ingest.StreamPosition;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What one source partition knows about one producer id. */
 final class ProducerEntry {
-  /** How the id is used. */
+  /** How the id is used. Where the parents of a task differ, the later constant applies. */
   enum Kind {
     DIRECT,
     HTTP,
@@ -33,9 +34,10 @@ final class ProducerEntry {
   final String id;
   final boolean isRelay;
   Registration registration;
-  StreamPosition received;
-  StreamPosition processed;
-  StreamPosition durable;
+  ProducerPosition received;
+  ProducerPosition processed;
+  ProducerPosition durable;
+  InheritedPositions inherited;
 
   /** The table's uptime at the producer's last contact. */
   long contactMinute;
@@ -74,7 +76,12 @@ final class ProducerEntry {
   /** Completes when the registration and all received records are durable. */
   @Nullable CompletableFuture<Void> durableFuture;
 
-  ProducerEntry(String id, Registration registration, StreamPosition position) {
+  ProducerEntry(
+      String id,
+      Registration registration,
+      ProducerPosition position,
+      InheritedPositions inherited) {
+    this.inherited = inherited;
     this.id = id;
     isRelay = id.startsWith(ProducerRequest.RELAY_ID_PREFIX);
     this.registration = registration;

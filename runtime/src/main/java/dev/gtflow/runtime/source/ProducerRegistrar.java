@@ -2,14 +2,16 @@ package dev.gtflow.runtime.source;
 
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.ingest.FindUnlistedProducers;
+import dev.gtflow.protocol.ingest.InheritedPositions;
 import dev.gtflow.protocol.ingest.ListProducersRequest;
 import dev.gtflow.protocol.ingest.ProducerErrors;
+import dev.gtflow.protocol.ingest.ProducerPosition;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.ProducerSummary;
 import dev.gtflow.protocol.ingest.RetireProducerRequest;
-import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.runtime.source.ProducerEntry.Kind;
 import dev.gtflow.runtime.source.ProducerEntry.Registration;
 import dev.gtflow.runtime.task.TaskContext;
@@ -43,7 +45,8 @@ final class ProducerRegistrar {
     }
     return switch (request.action()) {
       case PROBE, PROBE_FOR_HTTP ->
-          CompletableFuture.completedFuture(createResponse(entry, ++lastGrantId));
+          CompletableFuture.completedFuture(
+              createResponse(entry, table.getInheritedEpoch() + ++lastGrantId));
       case CLAIM -> respondWhenDurable(claimEpoch(request, entry));
       case TRY_CLAIM ->
           context.isSuspended()
@@ -70,7 +73,8 @@ final class ProducerRegistrar {
   }
 
   private ListProducersRequest.Response createPage(ListProducersRequest request) {
-    List<ProducerSummary> producers =
+    HashRange range = context.getGroup().getRangeMap().getRange(context.getTaskId().partition());
+    List<ListProducersRequest.Item> producers =
         table
             .streamEntries()
             .filter(
@@ -83,13 +87,7 @@ final class ProducerRegistrar {
                         && entry.id.compareTo(request.afterId()) > 0)
             .sorted(Comparator.comparing(entry -> entry.id))
             .limit(ListProducersRequest.PAGE_SIZE)
-            .map(
-                entry ->
-                    new ProducerSummary(
-                        entry.id,
-                        entry.registration.kind() == Kind.HTTP,
-                        entry.durable.recordCount(),
-                        table.getIdleMinutes(entry)))
+            .map(entry -> summarizeEntry(entry, range))
             .toList();
     return new ListProducersRequest.Response(context.getEpoch(), producers);
   }
@@ -114,6 +112,24 @@ final class ProducerRegistrar {
   void finishRestore() {
     table.finishRestore();
     scheduleUptimeStep();
+  }
+
+  /** Of the tasks that have inherited a counted position, only the first reports it. */
+  private ListProducersRequest.Item summarizeEntry(ProducerEntry entry, HashRange range) {
+    long sequence =
+        entry.inherited.subranges().stream()
+            .mapToLong(subrange -> subrange.position().sequence())
+            .reduce(entry.durable.sequence(), Math::max);
+    return new ListProducersRequest.Item(
+        new ProducerSummary(
+            entry.id,
+            entry.registration.kind() == Kind.HTTP,
+            sequence,
+            table.getIdleMinutes(entry)),
+        entry.inherited.counted().stream()
+            .filter(counted -> counted.getRange().start() >= range.start())
+            .mapToLong(counted -> counted.position().recordCount())
+            .sum());
   }
 
   private boolean isRetiredOrArchived(String producerId) {
@@ -212,13 +228,19 @@ final class ProducerRegistrar {
   private ProducerRequest.Response createResponse(@Nullable ProducerEntry entry, long grantId) {
     return entry == null
         ? new ProducerRequest.Response(
-            context.getEpoch(), context.isSuspended(), 0, grantId, StreamPosition.START)
+            context.getEpoch(),
+            context.isSuspended(),
+            0,
+            grantId,
+            ProducerPosition.START,
+            InheritedPositions.NONE)
         : new ProducerRequest.Response(
             context.getEpoch(),
             context.isSuspended(),
             entry.registration.epoch(),
             grantId,
-            entry.durable);
+            entry.durable,
+            entry.inherited);
   }
 
   private static void checkKind(ProducerEntry entry, Kind expected) {

@@ -2,7 +2,9 @@ package dev.gtflow.runtime.source;
 
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.ingest.IngestItems;
+import dev.gtflow.protocol.ingest.InheritedPositions;
 import dev.gtflow.protocol.ingest.ProducerErrors;
+import dev.gtflow.protocol.ingest.ProducerPosition;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.net.RequestException;
@@ -54,12 +56,20 @@ final class ProducerTable implements CheckpointParticipant {
   /** The archive's limit, as a multiple of the table's. */
   private static final int ARCHIVE_LIMIT_FACTOR = 50;
 
+  /**
+   * One entry.
+   *
+   * @param position the {@linkplain ProducerPosition#getSentPrefix sent prefix}; below level 4, the
+   *     input of a {@link PositionConverter}
+   */
   record Row(
       String id,
       Registration registration,
       StreamPosition position,
       @Since(FormatLevel.V2) long contactMinute,
-      @Since(FormatLevel.V2) boolean isArchived) {}
+      @Since(FormatLevel.V2) boolean isArchived,
+      @Since(FormatLevel.V4) long sequence,
+      @Since(FormatLevel.V4) Optional<InheritedPositions> inherited) {}
 
   /**
    * The changes, and a part of a snapshot.
@@ -70,10 +80,12 @@ final class ProducerTable implements CheckpointParticipant {
       List<Row> rows,
       @Since(FormatLevel.V2) long uptimeMinutes,
       @Since(FormatLevel.V2) Map<Integer, Bytes> archiveBuckets,
-      @Since(FormatLevel.V2) Bytes positions) {}
+      @Since(FormatLevel.V2) Bytes positions,
+      @Since(FormatLevel.V4) long inheritedEpoch) {}
 
   private final int maxEntryCount;
   private final IntSupplier featureLevel;
+  private final PositionConverter converter;
   private final Consumer<ProducerEntry> durabilityListener;
   private final ProducerArchive archive;
 
@@ -92,11 +104,16 @@ final class ProducerTable implements CheckpointParticipant {
   /** Counted by the task's timer over all epochs, so that no wall clock can expire an id. */
   private long uptimeMinutes;
 
+  /** The highest epoch that an ancestor of the task has granted. */
+  private long inheritedEpoch;
+
   ProducerTable(
       int maxEntryCount,
       MemoryBudget archiveMemory,
       IntSupplier featureLevel,
+      PositionConverter converter,
       Consumer<ProducerEntry> durabilityListener) {
+    this.converter = converter;
     this.featureLevel = featureLevel;
     archive = new ProducerArchive(archiveMemory);
     this.maxEntryCount = maxEntryCount;
@@ -122,7 +139,10 @@ final class ProducerTable implements CheckpointParticipant {
             .map(
                 row ->
                     new ProducerEntry(
-                        producerId, Registration.createWithoutGrant(row.kind()), row.position()))
+                        producerId,
+                        Registration.createWithoutGrant(row.kind()),
+                        row.position(),
+                        row.inherited()))
             .orElse(null);
   }
 
@@ -135,7 +155,7 @@ final class ProducerTable implements CheckpointParticipant {
     return Stream.iterate(0, index -> index + 1)
         .map(index -> archive.findRow(formatBoundaryId(producerId, index)))
         .takeWhile(Optional::isPresent)
-        .map(row -> row.orElseThrow().position())
+        .map(row -> row.orElseThrow().position().getSentPrefix())
         .toList();
   }
 
@@ -145,6 +165,25 @@ final class ProducerTable implements CheckpointParticipant {
 
   long getUptimeMinutes() {
     return uptimeMinutes;
+  }
+
+  long getInheritedEpoch() {
+    return inheritedEpoch;
+  }
+
+  ProducerArchive getArchive() {
+    return archive;
+  }
+
+  /** Adds an entry that a {@link ProducerImport} has merged, before the first checkpoint. */
+  void importEntry(ProducerEntry entry) {
+
+    inheritedEpoch = Math.max(inheritedEpoch, entry.registration.epoch());
+    storeEntry(entry);
+  }
+
+  void setUptimeMinutes(long minutes) {
+    uptimeMinutes = minutes;
   }
 
   void close() {
@@ -160,12 +199,12 @@ final class ProducerTable implements CheckpointParticipant {
     ProducerEntry entry = findEntry(producerId);
     if (entry == null) {
       ensureCapacity(producerId);
-      StreamPosition position =
-          archive
-              .findRow(producerId)
-              .map(ProducerArchive.Row::position)
-              .orElse(StreamPosition.START);
-      entry = new ProducerEntry(producerId, registration, position);
+      entry = findAnyEntry(producerId);
+      if (entry == null) {
+        entry =
+            new ProducerEntry(
+                producerId, registration, ProducerPosition.START, InheritedPositions.NONE);
+      }
     }
     entriesByGrantId.remove(entry.registration.grantId());
     entry.registration = registration;
@@ -231,7 +270,7 @@ final class ProducerTable implements CheckpointParticipant {
     List<ProducerEntry> written = List.copyOf(changedEntries);
     changedEntries.clear();
     List<Row> rows = new ArrayList<>();
-    List<StreamPosition> writtenPositions = new ArrayList<>(written.size());
+    List<ProducerPosition> writtenPositions = new ArrayList<>(written.size());
     WireWriter positions = new WireWriter();
     for (ProducerEntry entry : written) {
       if (entry.isRowChanged || !entry.registration.hasGrant()) {
@@ -261,7 +300,7 @@ final class ProducerTable implements CheckpointParticipant {
     return new CheckpointSection(
         SectionFormat.encode(
             Section.class,
-            new Section(rows, uptimeMinutes, buckets, positions.toBytes()),
+            new Section(rows, uptimeMinutes, buckets, positions.toBytes(), inheritedEpoch),
             featureLevel.getAsInt()),
         () -> markDurable(written, writtenPositions));
   }
@@ -270,15 +309,34 @@ final class ProducerTable implements CheckpointParticipant {
   public void restoreSection(Bytes data) {
     Section section = SectionFormat.decode(Section.class, data);
     uptimeMinutes = section.uptimeMinutes();
-    section.rows().forEach(this::restoreRow);
+    inheritedEpoch = section.inheritedEpoch();
+    boolean isConverted = SectionFormat.readLevel(data) < FormatLevel.V4;
+    section.rows().forEach(row -> restoreRow(row, isConverted));
     for (WireReader positions = new WireReader(section.positions()); positions.hasRemaining(); ) {
-      restorePosition(positions.readVarLong(), IngestItems.readPosition(positions));
+      restorePosition(positions, isConverted);
     }
-    section.archiveBuckets().forEach((index, rows) -> archive.setBucket(index, rows.toArray()));
+    section
+        .archiveBuckets()
+        .forEach(
+            (index, rows) ->
+                archive.setBucket(
+                    index,
+                    isConverted
+                        ? ProducerArchive.convertBucket(rows, converter::convertPosition)
+                        : rows));
   }
 
-  void restoreRow(Row row) {
-    ProducerEntry entry = new ProducerEntry(row.id(), row.registration(), row.position());
+  void restoreRow(Row row, boolean isConverted) {
+    Kind kind = row.registration().kind();
+    ProducerArchive.Row stored =
+        isConverted
+            ? converter.convertPosition(kind, row.position())
+            : new ProducerArchive.Row(
+                kind,
+                new ProducerPosition(row.position()).withSequence(row.sequence()),
+                row.inherited().orElse(InheritedPositions.NONE));
+    ProducerEntry entry =
+        new ProducerEntry(row.id(), row.registration(), stored.position(), stored.inherited());
     entry.contactMinute = row.contactMinute();
     entry.isArchived = row.isArchived();
     storeEntry(entry);
@@ -298,9 +356,18 @@ final class ProducerTable implements CheckpointParticipant {
   }
 
   /** An unknown grant's row was trimmed, and follows later in the snapshot. */
-  private void restorePosition(long grantId, StreamPosition position) {
-    ProducerEntry entry = findGrantHolder(grantId);
+  private void restorePosition(WireReader reader, boolean isConverted) {
+    ProducerEntry entry = findGrantHolder(reader.readVarLong());
+    ProducerArchive.Row converted =
+        isConverted
+            ? converter.convertPosition(
+                Kind.DIRECT, new StreamPosition(reader.readVarLong(), reader.readFixedInt()))
+            : null;
+    ProducerPosition position =
+        converted == null ? IngestItems.readPosition(reader) : converted.position();
     if (entry != null) {
+      entry.inherited =
+          converted == null ? entry.inherited.removePassed(position) : converted.inherited();
       entry.received = position;
       entry.processed = position;
       entry.durable = position;
@@ -310,14 +377,21 @@ final class ProducerTable implements CheckpointParticipant {
 
   private static Row createRow(ProducerEntry entry) {
     return new Row(
-        entry.id, entry.registration, entry.processed, entry.contactMinute, entry.isArchived);
+        entry.id,
+        entry.registration,
+        entry.processed.getSentPrefix(),
+        entry.contactMinute,
+        entry.isArchived,
+        entry.processed.sequence(),
+        Optional.of(entry.inherited).filter(inherited -> !inherited.isEmpty()));
   }
 
-  private void markDurable(List<ProducerEntry> written, List<StreamPosition> positions) {
+  private void markDurable(List<ProducerEntry> written, List<ProducerPosition> positions) {
     for (int index = 0; index < written.size(); index++) {
       ProducerEntry entry = written.get(index);
       entry.pendingWriteCount--;
       entry.durable = positions.get(index);
+      entry.inherited = entry.inherited.removePassed(entry.durable);
       durabilityListener.accept(entry);
       CompletableFuture<Void> durableFuture = entry.durableFuture;
       if (durableFuture != null && isDurable(entry)) {
@@ -338,7 +412,7 @@ final class ProducerTable implements CheckpointParticipant {
     closedEntries.remove(entry.id);
     Kind kind = entry.registration.kind();
     if (entry.isArchived) {
-      archive.putRow(entry.id, new ProducerArchive.Row(kind, entry.processed));
+      archive.putRow(entry.id, new ProducerArchive.Row(kind, entry.processed, entry.inherited));
     } else if (kind != Kind.RELEASED) {
       (entry.registration.hasGrant() ? openEntries : closedEntries).put(entry.id, entry);
     }
@@ -376,7 +450,8 @@ final class ProducerTable implements CheckpointParticipant {
             new ProducerEntry(
                 formatBoundaryId(producerId, index++),
                 Registration.createWithoutGrant(ProducerArchive.BOUNDARY_KIND),
-                position);
+                new ProducerPosition(position),
+                InheritedPositions.NONE);
         boundary.isArchived = true;
         storeEntry(boundary);
         markChanged(boundary);

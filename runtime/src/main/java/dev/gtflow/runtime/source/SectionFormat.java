@@ -29,14 +29,19 @@ public final class SectionFormat {
     return data.length() < HEADER_BYTES || data.array()[data.offset()] != 0;
   }
 
-  public static <T> T decode(Class<T> type, Bytes data) {
+  public static int readLevel(Bytes data) {
     if (isUnversioned(data)) {
-      return WireFormat.of(type).decode(data, FormatLevel.V1);
+      return FormatLevel.V1;
     }
     int level = data.array()[data.offset() + 1];
     FormatVersions.requireVersion(
         "a checkpoint section", level, FormatLevel.V2, FormatLevel.CURRENT);
+    return level;
+  }
+
+  public static <T> T decode(Class<T> type, Bytes data) {
+    int headerBytes = isUnversioned(data) ? 0 : HEADER_BYTES;
     return WireFormat.of(type)
-        .decode(data.slice(HEADER_BYTES, data.length() - HEADER_BYTES), level);
+        .decode(data.slice(headerBytes, data.length() - headerBytes), readLevel(data));
   }
 }

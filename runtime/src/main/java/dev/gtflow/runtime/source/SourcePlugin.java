@@ -128,9 +128,13 @@ public final class SourcePlugin implements TaskPlugin {
     if (context.getGroup().kind() == TaskGroup.Kind.RELAY) {
       return;
     }
+    JobEndpoints endpoints = RouteService.describeEndpoints(context.getJob());
+    if (context.getTaskId().groupId() < endpoints.firstProducerGroupId()) {
+      // Its children have the tables. Without components it is unavailable until clients find them.
+      return;
+    }
     Map<String, SourceReceiver> receivers = new LinkedHashMap<>();
-    for (JobEndpoints.Endpoint source :
-        RouteService.describeEndpoints(context.getJob()).sources()) {
+    for (JobEndpoints.Endpoint source : endpoints.sources()) {
       if (source.hasGroup(context.getTaskId().groupId())) {
         receivers.put(
             source.name(),
@@ -149,6 +153,11 @@ public final class SourcePlugin implements TaskPlugin {
     Map<String, ProducerRegistrar> registrars = new LinkedHashMap<>();
     receivers.forEach((name, receiver) -> registrars.put(name, receiver.getRegistrar()));
     context.addComponent(new ProducerRegistrars(registrars));
+  }
+
+  @Override
+  public void installImport(TaskContext context) {
+    context.addComponent(new SourceImports(context, settings, archiveMemory.createShare()));
   }
 
   private void scheduleCheckpoint(TaskContext context, long delayNanos) {

@@ -7,9 +7,10 @@ import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.ingest.ProduceBatch;
 import dev.gtflow.protocol.ingest.ProduceStatus;
 import dev.gtflow.protocol.ingest.ProduceStatus.Code;
+import dev.gtflow.protocol.ingest.ProducerPosition;
 import dev.gtflow.protocol.ingest.ProducerRequest;
+import dev.gtflow.protocol.ingest.SequenceCursor;
 import dev.gtflow.protocol.ingest.StreamBatch;
-import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Peer;
@@ -72,9 +73,15 @@ final class SourceReceiver {
             settings.maxProducerCount(),
             archiveMemory,
             context::getFeatureLevel,
+            PositionConverter.createForPartition(
+                context.getTaskId(), context.getGroup().partitionCount()),
             entry -> sendStatus(entry, Code.PROGRESS, 0));
     registrar = new ProducerRegistrar(context, table, staleEpochCounter);
-    context.addParticipant("source/" + sourceName, table);
+    context.addParticipant(getSectionName(sourceName), table);
+  }
+
+  static String getSectionName(String sourceName) {
+    return "source/" + sourceName;
   }
 
   ProducerRegistrar getRegistrar() {
@@ -146,11 +153,12 @@ final class SourceReceiver {
 
   /** Queues the batch's new records, or returns the status to answer with. */
   private Optional<Code> admitBatch(ProducerEntry entry, StreamBatch batch) {
-    long overlapCount = entry.received.recordCount() - batch.start().recordCount();
-    if (overlapCount < 0) {
+    ProducerPosition received = entry.received;
+    // This is the lowest position of any subrange, so the batch leaves a gap in none.
+    if (batch.start().sequence() > received.sequence()) {
       return Optional.of(Code.GAP);
     }
-    if (batch.end().recordCount() <= entry.received.recordCount()) {
+    if (batch.end().sequence() <= received.sequence()) {
       return Optional.of(Code.PROGRESS);
     }
     if (!windows.hasRoomFor(entry)) {
@@ -163,14 +171,18 @@ final class SourceReceiver {
     } catch (MalformedDataException e) {
       return Optional.of(Code.MISMATCH);
     }
-    Bytes newRecords = RecordCursor.skipRecords(records, overlapCount);
-    Bytes overlap = records.slice(0, records.length() - newRecords.length());
-    StreamPosition predecessor =
-        overlapCount == 0 ? batch.start() : batch.start().advance(overlap, (int) overlapCount);
-    if (!predecessor.equals(entry.received)) {
+    SequenceCursor sequences = new SequenceCursor(batch);
+    int repeatedCount = 0;
+    while (sequences.hasNext() && sequences.readSequence() < received.sequence()) {
+      repeatedCount++;
+    }
+    Bytes newRecords = RecordCursor.skipRecords(records, repeatedCount);
+    if (newRecords.isEmpty()
+        || (batch.start().sentCount() == received.sentCount()
+            && batch.start().checksum() != received.checksum())) {
       return Optional.of(Code.MISMATCH);
     }
-    StreamPosition end = batch.end();
+    ProducerPosition end = batch.end();
     entry.received = end;
     memory.acquireBytes(newRecords.length());
     queue.submit(
@@ -178,7 +190,9 @@ final class SourceReceiver {
         entry.isBulk,
         newRecords,
         (slice, recordCount, isComplete) -> {
-          entry.processed = isComplete ? end : entry.processed.advance(slice, recordCount);
+          // The cursor is at the first unprocessed record.
+          entry.processed =
+              isComplete ? end : end.withSequence(sequences.skipSequences(recordCount));
           recordProgress(entry, slice.length(), recordCount, isComplete);
         });
     return Optional.empty();
@@ -208,9 +222,9 @@ final class SourceReceiver {
               entry.registration.instanceId(),
               code,
               attempt,
-              entry.received.recordCount(),
-              entry.processed.recordCount(),
-              entry.durable.recordCount(),
+              entry.received.sequence(),
+              entry.processed.sequence(),
+              entry.durable.sequence(),
               entry.windowBytes,
               windows.getSenderCount(),
               context.getCheckpointIntervalNanos()));

@@ -101,6 +101,11 @@ public record TaskSpec(
         && plan.findChain(group.id()).or(this::findReplacedChain).isEmpty();
   }
 
+  /** Returns whether children have imported all that this retired task has except its sinks. */
+  public boolean hasPassedOnState() {
+    return group.id() < JobDefinitions.decodeDefinition(job).firstProducerGroupId();
+  }
+
   public boolean isCheckpointed() {
     return plan.findChain(group.id())
         .or(this::findReplacedChain)

@@ -110,9 +110,7 @@ public final class Task implements TaskContext, ChannelContext {
     loop.checkCurrentThread();
     channels.addParticipants(this, spec.plan().graph());
     addComponent(ports.getWatermark());
-    if (!spec.isImporting()) {
-      componentInstaller.accept(this);
-    }
+    componentInstaller.accept(this);
     CompletableFuture<Void> chainCreated = new CompletableFuture<>();
     code.ifPresentOrElse(
         loading ->
@@ -450,7 +448,10 @@ public final class Task implements TaskContext, ChannelContext {
             stateMemory,
             source -> index -> loop.callMainLoopNow(() -> host.readImportedPage(source, index)),
             this::createMigrationStore)
-        .importState();
+        .importState(
+            components.values().stream()
+                .flatMap(component -> component.listParentSections().stream())
+                .toList());
   }
 
   /** Completes when a durable checkpoint covers the state that it returns. */

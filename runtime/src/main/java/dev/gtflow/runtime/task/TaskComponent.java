@@ -1,5 +1,7 @@
 package dev.gtflow.runtime.task;
 
+import dev.gtflow.runtime.restore.ParentSection;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -11,6 +13,11 @@ public interface TaskComponent {
    */
   default CompletableFuture<Void> finishRestore() {
     return CompletableFuture.completedFuture(null);
+  }
+
+  /** Returns the sections of old tasks that this component of an importing task reads. */
+  default List<ParentSection> listParentSections() {
+    return List.of();
   }
 
   /** Returns why this component cannot make progress, if it cannot. */

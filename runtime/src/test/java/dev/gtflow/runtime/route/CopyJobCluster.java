@@ -14,6 +14,7 @@ import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.api.internal.plan.PlanOptions;
 import dev.gtflow.api.internal.plan.Planner;
+import dev.gtflow.api.internal.plan.Reconfiguration;
 import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.client.AsyncReader;
 import dev.gtflow.client.ProducerOptions;
@@ -37,18 +38,22 @@ import dev.gtflow.protocol.net.ServerAddress;
 import dev.gtflow.protocol.route.UnreachableOwnerReport;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.WireFormat;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.checkpoint.CheckpointLimits;
 import dev.gtflow.runtime.host.MemoryClusterView;
 import dev.gtflow.runtime.host.MemoryLogStore;
 import dev.gtflow.runtime.host.TaskHost;
 import dev.gtflow.runtime.host.TaskPlugin;
+import dev.gtflow.runtime.host.TaskRouter;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.sink.SinkPlugin;
 import dev.gtflow.runtime.sink.SinkSettings;
 import dev.gtflow.runtime.source.SourcePlugin;
 import dev.gtflow.runtime.source.SourceSettings;
+import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.runtime.spec.TaskSettings;
+import dev.gtflow.runtime.task.TaskComponent;
+import dev.gtflow.runtime.task.TaskContext;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
@@ -87,7 +92,8 @@ public final class CopyJobCluster {
                 .writeTo("unkeyed-out", Guarantee.unordered().exactlyOnce());
           },
           Map.of());
-  static final List<Peer> SERVERS = List.of(new Peer("a", 1), new Peer("b", 1), new Peer("c", 1));
+  public static final List<Peer> SERVERS =
+      List.of(new Peer("a", 1), new Peer("b", 1), new Peer("c", 1));
 
   /** So small that a few hundred lines exercise refusals, blocks, eviction and snapshots. */
   private static final SourceSettings SOURCE_SETTINGS = new SourceSettings(2_000, 300);
@@ -130,6 +136,7 @@ public final class CopyJobCluster {
   private final Map<String, Long> retentionMillis = new TreeMap<>();
   private final Function<TaskPlugin, TaskPlugin> pluginDecorator;
   private final Set<String> isolatedNodeIds = new HashSet<>();
+  private final Set<TaskId> importedTasks = new HashSet<>();
   private JobInfo job;
   private long metadataVersion;
 
@@ -253,15 +260,37 @@ public final class CopyJobCluster {
     publishMetadata(nodeId -> true);
   }
 
-  /** Retires the current task groups and adds new ones. */
+  /** Has new task groups import the current ones, without a drain, and retires those. */
   public void repartitionJob(int partitionCount) {
+    ExecutionPlan plan;
     try {
-      plans.add(
+      plan =
           Planner.createPlan(
-              CODE.graph(), new PlanOptions(partitionCount, Map.of(), true, 10 * plans.size())));
+              CODE.graph(), new PlanOptions(partitionCount, Map.of(), true, 10 * plans.size()));
     } catch (JobRejectedException e) {
       throw new AssertionError(e);
     }
+    if (!plans.isEmpty()) {
+      JobDefinition definition = createDefinition();
+      publishJob(
+          JobState.IMPORTING,
+          Stream.concat(plans.stream(), Stream.of(plan)).toList(),
+          definition.withReconfiguration(
+              new Reconfiguration(
+                  1,
+                  plan,
+                  Optional.empty(),
+                  "",
+                  Optional.empty(),
+                  false,
+                  0,
+                  definition.computeNextGroupId())));
+      assertThat(simulator.runUntil(() -> importedTasks.size() == plan.countTasks(), TIMEOUT))
+          .as("the import has ended")
+          .isTrue();
+      importedTasks.clear();
+    }
+    plans.add(plan);
     restartJob();
   }
 
@@ -271,23 +300,30 @@ public final class CopyJobCluster {
   }
 
   private void restartJob() {
+    publishJob(JobState.RUNNING, plans, createDefinition());
+  }
+
+  private JobDefinition createDefinition() {
     JobDefinition base = JobDefinition.of(plans.get(plans.size() - 1));
-    JobDefinition definition =
-        new JobDefinition(
-            base.formatVersion(),
-            0,
-            base.plan(),
-            Map.of(),
-            retentionMillis,
-            base.artifact(),
-            plans.subList(0, plans.size() - 1),
-            Optional.empty(),
-            List.of(),
-            List.of(),
-            base.sinkClock(),
-            /* regroupingId= */ 0);
+    return new JobDefinition(
+        base.formatVersion(),
+        0,
+        base.plan(),
+        Map.of(),
+        retentionMillis,
+        base.artifact(),
+        plans.subList(0, plans.size() - 1),
+        Optional.empty(),
+        List.of(),
+        List.of(),
+        base.sinkClock(),
+        /* regroupingId= */ 0,
+        base.plan().options().firstGroupId());
+  }
+
+  private void publishJob(JobState state, List<ExecutionPlan> allPlans, JobDefinition definition) {
     List<TaskGroup> groups =
-        plans.stream()
+        allPlans.stream()
             .flatMap(plan -> plan.chains().stream())
             .map(
                 chain ->
@@ -298,9 +334,9 @@ public final class CopyJobCluster {
             JOB_ID,
             "job",
             metadataVersion + 1,
-            JobState.RUNNING,
+            state,
             groups,
-            WireFormat.of(JobDefinition.class).encode(definition));
+            JobDefinitions.encodeDefinition(definition, FormatLevel.CURRENT));
     for (TaskId task : job.listTasks()) {
       long epoch = assignments.containsKey(task) ? assignments.get(task).epoch() + 1 : 1;
       assignments.put(
@@ -339,7 +375,8 @@ public final class CopyJobCluster {
     List<TaskPlugin> plugins =
         Stream.of(
                 new SourcePlugin(services, SOURCE_SETTINGS),
-                new SinkPlugin(services, SINK_SETTINGS))
+                new SinkPlugin(services, SINK_SETTINGS),
+                new ImportMonitor())
             .map(pluginDecorator)
             .toList();
     new TaskHost(
@@ -380,5 +417,25 @@ public final class CopyJobCluster {
                     () -> node.view().applyAssignments(version, currentJob, currentAssignments));
           }
         });
+  }
+
+  private final class ImportMonitor implements TaskPlugin {
+    @Override
+    public void start(TaskRouter router) {}
+
+    @Override
+    public void install(TaskContext context) {}
+
+    @Override
+    public void installImport(TaskContext context) {
+      context.addComponent(
+          new TaskComponent() {
+            @Override
+            public CompletableFuture<Void> finishRestore() {
+              importedTasks.add(context.getTaskId());
+              return CompletableFuture.completedFuture(null);
+            }
+          });
+    }
   }
 }

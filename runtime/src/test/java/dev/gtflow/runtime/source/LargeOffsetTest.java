@@ -9,7 +9,10 @@ import dev.gtflow.client.Cursor;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.ResumeToken;
+import dev.gtflow.client.producer.StreamCoverage;
+import dev.gtflow.protocol.ingest.RangeSequence;
 import dev.gtflow.protocol.ingest.StreamPosition;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.read.SinkChunk;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.FormatLevel;
@@ -23,6 +26,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,14 +48,16 @@ class LargeOffsetTest {
             new ProducerEntry.Registration(ProducerEntry.Kind.DIRECT, 1, 1, 1),
             start,
             0,
-            false);
+            false,
+            startCount,
+            Optional.empty());
     Map<String, Bytes> sections =
         Map.of(
             "source/keyed",
                 Bytes.concatenate(
                     SectionFormat.encode(
                         ProducerTable.Section.class,
-                        new ProducerTable.Section(List.of(row), 0, Map.of(), Bytes.EMPTY),
+                        new ProducerTable.Section(List.of(row), 0, Map.of(), Bytes.EMPTY, 0),
                         FormatLevel.CURRENT)),
             "sink/keyed-out",
                 WireFormat.of(SinkSection.class)
@@ -61,11 +67,17 @@ class LargeOffsetTest {
     ProducerOptions options =
         ProducerOptions.DEFAULT.withResumeToken(
             new ResumeToken(
+                0,
                 CopyJobCluster.JOB_ID,
                 "keyed",
                 "gateway",
                 startCount,
-                Map.of(cluster.getTask(0), start)));
+                Map.of(),
+                Optional.of(
+                    new StreamCoverage(
+                        cluster.getTask(0).groupId(),
+                        start.hash(),
+                        List.of(new RangeSequence(HashRange.FULL, startCount))))));
 
     cluster.sendLines(cluster.openProducer(options), createLines(0, 200));
     AsyncProducer restarted = cluster.openProducer(options);

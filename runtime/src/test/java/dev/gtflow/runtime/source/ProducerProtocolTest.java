@@ -8,15 +8,19 @@ import dev.gtflow.api.internal.graph.SourceKeyRule;
 import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ResumeToken;
-import dev.gtflow.client.StoredRecords;
+import dev.gtflow.client.producer.RecordBuffer;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.ingest.ProducerErrors;
+import dev.gtflow.protocol.ingest.ProducerPosition;
 import dev.gtflow.protocol.ingest.ProducerRequest;
+import dev.gtflow.protocol.ingest.RangeSequence;
 import dev.gtflow.protocol.ingest.RetireProducerRequest;
 import dev.gtflow.protocol.ingest.SourcePartition;
 import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.route.RouteRequest;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.route.CopyJobCluster;
@@ -24,7 +28,9 @@ import dev.gtflow.simulator.NetworkFaults;
 import dev.gtflow.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -63,42 +69,33 @@ class ProducerProtocolTest {
   }
 
   @Test
-  void routingHashesIdentifyTheStoredRecords() {
+  void ownNumbersIdentifyTheStoredRecordsAfterOthersWereDeleted() {
+    ProducerOptions options = GATEWAY.withOwnSequences();
     CopyJobCluster.Client client = cluster.startClient();
-    AsyncProducer killed = client.createProducer("keyed", GATEWAY);
+    AsyncProducer killed = client.createProducer("keyed", options);
     cluster.await(killed.whenOpen());
     cluster
         .simulator
         .getNetwork()
         .blockLink(client.process().getAddress(), cluster.getOwner(0).getAddress());
-    List<String> lines = createLines(0, 100);
-    appendLines(killed, lines);
+    appendNumberedLines(killed, IntStream.range(0, 100));
     cluster.simulator.runFor(Duration.ofSeconds(1));
     client.process().kill();
+    Set<String> stored = Set.copyOf(cluster.readSink("keyed-out"));
+    assertThat(stored).hasSizeBetween(1, 99);
+    cluster.repartitionJob(2);
 
-    int[] hashes =
-        lines.stream()
-            .map(line -> Bytes.encodeUtf8(line).toArray())
-            .mapToInt(
-                record ->
-                    killed
-                        .getSource()
-                        .keyRule()
-                        .createKeyExtractor()
-                        .computeRoutingHash(record, 0, record.length))
-            .toArray();
-    AsyncProducer successor = cluster.openProducer(GATEWAY);
-    assertThat(successor.findStoredRecords(new int[0])).isEmpty();
-    StoredRecords stored = successor.findStoredRecords(hashes).orElseThrow();
-    List<String> unstored =
-        IntStream.range(0, 100)
-            .filter(index -> !stored.indexes().get(index))
+    AsyncProducer successor = cluster.openProducer(options);
+    assertThat(successor.getLatestStoredPosition()).isEqualTo(new ProducerPosition(991, 991, 7));
+    appendNumberedLines(successor, IntStream.range(0, 150).filter(index -> index % 3 > 0));
+    cluster.await(successor.flush());
+
+    List<String> lines = createLines(0, 150);
+    cluster.verifyOutput(
+        IntStream.range(0, 150)
+            .filter(index -> index % 3 > 0 || stored.contains(lines.get(index)))
             .mapToObj(lines::get)
-            .toList();
-    assertThat(unstored).hasSizeBetween(1, 99);
-    cluster.sendLines(cluster.openProducer(GATEWAY.withResumeToken(stored.token())), unstored);
-
-    cluster.verifyOutput(lines);
+            .toList());
   }
 
   @Test
@@ -117,13 +114,27 @@ class ProducerProtocolTest {
 
   @Test
   void mismatchAfterTheBufferHasFilledStoresNothing() {
-    cluster.sendLines(cluster.openProducer(GATEWAY), List.of("key0,1", "key0,2"));
-    AsyncProducer producer = cluster.openProducer(GATEWAY.withBufferBytes(100));
     List<String> otherPartitions =
         createLines(0, 400).stream()
             .filter(line -> selectPartition(line) != selectPartition("key0"))
             .toList();
-
+    CopyJobCluster.Client client = cluster.startClient();
+    AsyncProducer killed = client.createProducer("keyed", GATEWAY);
+    cluster.await(killed.whenOpen());
+    IntStream.range(0, 3)
+        .filter(partition -> partition != selectPartition("key0"))
+        .forEach(
+            partition ->
+                cluster
+                    .simulator
+                    .getNetwork()
+                    .blockLink(
+                        client.process().getAddress(), cluster.getOwner(partition).getAddress()));
+    appendLines(killed, otherPartitions);
+    appendLines(killed, List.of("key0,1", "key0,2"));
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    client.process().kill();
+    AsyncProducer producer = cluster.openProducer(GATEWAY.withBufferBytes(100));
     appendLines(producer, otherPartitions);
     cluster.simulator.runFor(Duration.ofSeconds(2));
     appendLines(producer, List.of("key0,1", "key0,changed"));
@@ -137,21 +148,101 @@ class ProducerProtocolTest {
     CopyJobCluster other = new CopyJobCluster(2, 3);
     other.repartitionJob(2);
     AsyncProducer producer = other.openProducer(GATEWAY);
-    other.sendLines(producer, createLines(0, 100));
-    ResumeToken ofMissingGeneration = producer.getResumeToken();
+    other.sendLines(producer, createLines(0, 101));
+    ResumeToken ofLaterHistory = producer.getResumeToken();
     producer = cluster.openProducer(GATEWAY);
     cluster.sendLines(producer, createLines(0, 100));
     ResumeToken local = producer.getResumeToken();
     ResumeToken ofOtherCluster =
         new ResumeToken(
-            local.clusterId() + 1, local.jobId(), "keyed", "gateway", 100, local.positions());
+            local.clusterId() + 1,
+            local.jobId(),
+            "keyed",
+            "gateway",
+            100,
+            local.positions(),
+            local.coverage());
 
-    for (ResumeToken token : List.of(ofMissingGeneration, ofOtherCluster)) {
+    for (ResumeToken token : List.of(ofLaterHistory, ofOtherCluster)) {
       AsyncProducer resumed =
           cluster.startClient().createProducer("keyed", GATEWAY.withResumeToken(token));
       assertThat(cluster.awaitErrorCode(resumed.whenOpen()))
           .isEqualTo(ProducerErrors.POSITION_AHEAD);
     }
+  }
+
+  @Test
+  void resumeTokenOfDifferentInputIsRefused() {
+    CopyJobCluster other = new CopyJobCluster(2, 3);
+    AsyncProducer producer = other.openProducer(GATEWAY);
+    other.sendLines(producer, createLines(100, 200));
+    cluster.sendLines(cluster.openProducer(GATEWAY), createLines(0, 100));
+
+    AsyncProducer resumed =
+        cluster
+            .startClient()
+            .createProducer("keyed", GATEWAY.withResumeToken(producer.getResumeToken()));
+
+    assertThat(cluster.awaitErrorCode(resumed.whenOpen())).isEqualTo(ProducerErrors.INPUT_MISMATCH);
+  }
+
+  @Test
+  void producerReturnsAfterManyRepartitioningsAndAsksOnlyTheCurrentTasks() {
+    CopyJobCluster.Client client = cluster.startClient();
+    AsyncProducer killed = client.createProducer("keyed", GATEWAY);
+    cluster.await(killed.whenOpen());
+    cluster.sendLines(killed, createLines(0, 50));
+    cluster
+        .simulator
+        .getNetwork()
+        .blockLink(client.process().getAddress(), cluster.getOwner(1).getAddress());
+    appendLines(killed, createLines(50, 200));
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    client.process().kill();
+    for (int round = 0; round < 40; round++) {
+      cluster.repartitionJob(1 + round * 5 % 7);
+    }
+    cluster.repartitionJob(1);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+
+    // The other nodes run only retired tasks.
+    CopyJobCluster.Client returned = cluster.startClient();
+    for (Peer server : CopyJobCluster.SERVERS.subList(1, 3)) {
+      cluster.simulator.getNetwork().blockLink(returned.process().getAddress(), server);
+    }
+    AsyncProducer producer =
+        returned.createProducer("keyed", GATEWAY.withResumeToken(killed.getResumeToken()));
+    cluster.await(producer.whenOpen());
+    cluster.sendLines(producer, createLines(50, 300));
+
+    cluster.verifyOutput(createLines(0, 300));
+    assertThat(producer.getResumeToken().coverage().orElseThrow().sequences())
+        .containsExactly(new RangeSequence(HashRange.FULL, 300));
+  }
+
+  @Test
+  void idleRangesGetNoBatch() {
+    AsyncProducer producer = cluster.openProducer(GATEWAY);
+    List<String> lines = new ArrayList<>(createLines(0, 20));
+    cluster.sendLines(producer, lines);
+    List<SimulatedProcess> idleOwners =
+        IntStream.range(0, 3)
+            .filter(partition -> partition != selectPartition("key0"))
+            .mapToObj(cluster::getOwner)
+            .toList();
+    idleOwners.forEach(SimulatedProcess::pause);
+    for (int index = 0; index < 10; index++) {
+      lines.add("key0,busy" + index);
+      cluster.sendLines(producer, lines.subList(lines.size() - 1, lines.size()));
+    }
+    idleOwners.forEach(SimulatedProcess::resume);
+
+    cluster.sendLines(
+        cluster.openProducer(GATEWAY.withResumeToken(producer.getResumeToken())),
+        createLines(20, 40));
+
+    lines.addAll(createLines(20, 40));
+    cluster.verifyOutput(lines);
   }
 
   @Test
@@ -335,7 +426,7 @@ class ProducerProtocolTest {
 
   @Test
   void repeatThatOverflowsTheBufferIsNotReportedAsDifferent() {
-    cluster.sendLines(cluster.openProducer(GATEWAY), List.of("key0,1"));
+    cluster.sendLines(cluster.openProducer(GATEWAY), Collections.nCopies(10_000, "key0,1"));
     AsyncProducer producer = cluster.openProducer(GATEWAY);
     String otherPartitionLine =
         createLines(0, 20).stream()
@@ -350,6 +441,18 @@ class ProducerProtocolTest {
 
     assertThat(cluster.awaitErrorCode(producer.flush()))
         .isEqualTo(ProducerErrors.UNVERIFIABLE_REPEAT);
+  }
+
+  private static void appendNumberedLines(AsyncProducer producer, IntStream indexes) {
+    RecordBuffer records = new RecordBuffer();
+    indexes.forEach(
+        index -> {
+          byte[] line = Bytes.encodeUtf8(createLines(index, index + 1).get(0)).toArray();
+          records.addRecord(
+              producer.getSource().keyRule().createKeyExtractor(), line, 0, line.length);
+          records.setLastSequence(10L * index);
+        });
+    producer.append(records, 7);
   }
 
   private static int selectPartition(String line) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.protocol.env.MemoryBudget;
+import dev.gtflow.protocol.ingest.ProducerPosition;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.FormatLevel;
@@ -22,7 +23,12 @@ class ProducerTableTest {
   private final List<Bytes> log = new ArrayList<>();
   private final MemoryBudget memory = new MemoryBudget(1 << 30);
   private ProducerTable table =
-      new ProducerTable(100_000, memory.createShare(), () -> FormatLevel.CURRENT, entry -> {});
+      new ProducerTable(
+          100_000,
+          memory.createShare(),
+          () -> FormatLevel.CURRENT,
+          PositionConverter.WHOLE_STREAM,
+          entry -> {});
 
   @Test
   void dailyIdsKeepTheirPositionsInTwentyBytesEach() {
@@ -45,7 +51,7 @@ class ProducerTableTest {
     assertThat(Bytes.sumLengths(log)).isLessThan(150_000 * 22);
     for (int day = 0; day < 150; day++) {
       assertThat(table.register("7/" + day, OPEN).durable)
-          .isEqualTo(new StreamPosition(day + 1, -1));
+          .isEqualTo(new ProducerPosition(day + 1, day + 1, -1));
     }
   }
 
@@ -64,7 +70,7 @@ class ProducerTableTest {
 
     assertThat(table.streamEntries().map(entry -> entry.id)).containsExactly("alive");
     assertThat(table.findAnyEntry("~ab")).isNull();
-    assertThat(table.findAnyEntry("named").durable.recordCount()).isEqualTo(5);
+    assertThat(table.findAnyEntry("named").durable.sequence()).isEqualTo(5);
   }
 
   @Test
@@ -93,22 +99,27 @@ class ProducerTableTest {
     storeRecords("new", OPEN, 1);
 
     assertThat(table.findEntry("killed")).isNull();
-    assertThat(table.findAnyEntry("killed").durable.recordCount()).isOne();
+    assertThat(table.findAnyEntry("killed").durable.sequence()).isOne();
   }
 
   @Test
   void archiveStopsGrowingAtItsShareOfTheMemoryBudget() {
     MemoryBudget nodeMemory = new MemoryBudget(400);
     table =
-        new ProducerTable(100, nodeMemory.createShare(), () -> FormatLevel.CURRENT, entry -> {});
+        new ProducerTable(
+            100,
+            nodeMemory.createShare(),
+            () -> FormatLevel.CURRENT,
+            PositionConverter.WHOLE_STREAM,
+            entry -> {});
     for (int index = 0; index < 30; index++) {
       storeRecords("id-" + index, OPEN, 1);
     }
     writeCheckpoint();
     advanceDays(30);
 
-    assertThat(nodeMemory.getUsedBytes()).isEqualTo(200);
-    assertThat(table.streamEntries()).hasSize(20);
+    assertThat(nodeMemory.getUsedBytes()).isEqualTo(12 * 16);
+    assertThat(table.streamEntries()).hasSize(30 - 12);
     table.close();
     assertThat(nodeMemory.getUsedBytes()).isZero();
   }
@@ -146,7 +157,7 @@ class ProducerTableTest {
 
   private void storeRecords(String producerId, Registration registration, long recordCount) {
     ProducerEntry entry = table.register(producerId, registration);
-    entry.received = new StreamPosition(recordCount, -1);
+    entry.received = new ProducerPosition(recordCount, recordCount, -1);
     entry.processed = entry.received;
   }
 
@@ -166,7 +177,11 @@ class ProducerTableTest {
     writeCheckpoint();
     table =
         new ProducerTable(
-            maxEntryCount, memory.createShare(), () -> FormatLevel.CURRENT, entry -> {});
+            maxEntryCount,
+            memory.createShare(),
+            () -> FormatLevel.CURRENT,
+            PositionConverter.WHOLE_STREAM,
+            entry -> {});
     log.forEach(table::restoreSection);
     table.finishRestore();
   }

@@ -143,7 +143,8 @@ final class Deployment {
                 List.of(),
                 List.of(),
                 SinkClock.DEFAULT,
-                /* regroupingId= */ 0));
+                /* regroupingId= */ 0,
+                /* firstProducerGroupId= */ 0));
     return job == null
         ? context
             .getJobCatalog()

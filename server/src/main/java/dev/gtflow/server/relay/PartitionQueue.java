@@ -1,7 +1,7 @@
 package dev.gtflow.server.relay;
 
+import dev.gtflow.protocol.ingest.ProducerPosition;
 import dev.gtflow.protocol.ingest.StreamBatch;
-import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
@@ -10,76 +10,83 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** A relay's stream to one partition that it has claimed, until the records are acknowledged. */
+/** A relay's stream to one task that it has claimed, until the records are acknowledged. */
 final class PartitionQueue {
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
   private final Deque<StreamBatch> batches = new ArrayDeque<>();
-  private final Deque<Transfer.Part> parts = new ArrayDeque<>();
+  private final Deque<OpenRequests.Progress> requests = new ArrayDeque<>();
   private List<StreamBatch> newBatches = new ArrayList<>();
 
   /** The end of the last batch. */
-  private StreamPosition end;
+  private ProducerPosition end;
 
   private long byteCount;
 
   // Records that are not yet in a batch.
   private WireWriter staged = new WireWriter();
-  private int stagedCount;
+  private WireWriter stagedGaps = new WireWriter();
+  private long nextSequence;
 
-  PartitionQueue(StreamPosition stored) {
+  PartitionQueue(ProducerPosition stored) {
     end = stored;
+    nextSequence = stored.sequence();
   }
 
   long getByteCount() {
     return byteCount + staged.getSize();
   }
 
-  long getRecordCount() {
-    return end.recordCount() + stagedCount;
-  }
-
-  /** Copies a length-prefixed record. */
-  void addRecord(Bytes record) {
+  /** Copies a length-prefixed record that has {@code sequence} in the relay's stream. */
+  void addRecord(long sequence, Bytes record) {
     if (staged.getSize() + record.length() > MAX_BATCH_BYTES) {
-      finishBatch();
+      finishBatch(sequence);
     }
     staged.writeRaw(record);
-    stagedCount++;
+    stagedGaps.writeVarLong(sequence - nextSequence);
+    nextSequence = sequence + 1;
   }
 
-  void addPart(Transfer.Part part) {
-    parts.add(part);
+  void addRequest(OpenRequests.Progress request) {
+    requests.add(request);
   }
 
-  List<StreamBatch> takeNewBatches() {
-    finishBatch();
+  /** Returns the batches since the previous call. The relay's stream is at {@code endSequence}. */
+  List<StreamBatch> takeNewBatches(long endSequence) {
+    finishBatch(endSequence);
     List<StreamBatch> added = newBatches;
     newBatches = new ArrayList<>();
     return added;
   }
 
-  /** Removes what ends by {@code recordCount}, and passes those parts to {@code consumer}. */
-  void acknowledgeRecords(long recordCount, Consumer<Transfer.Part> consumer) {
-    while (!batches.isEmpty() && batches.element().end().recordCount() <= recordCount) {
+  /** Removes what ends by {@code sequence}, and passes those requests to {@code consumer}. */
+  void acknowledgeRecords(long sequence, Consumer<OpenRequests.Progress> consumer) {
+    while (!batches.isEmpty() && batches.element().end().sequence() <= sequence) {
       byteCount -= batches.remove().records().length();
     }
-    while (!parts.isEmpty() && parts.element().getEndCount() <= recordCount) {
-      consumer.accept(parts.remove());
+    while (!requests.isEmpty() && requests.element().getRelayEndSequence() <= sequence) {
+      consumer.accept(requests.remove());
     }
   }
 
-  private void finishBatch() {
+  /** The stream has no checksum, since the relay compares each producer's repeats itself. */
+  private void finishBatch(long endSequence) {
     Bytes records = staged.toBytes().compact();
-    if (stagedCount > 0) {
-      StreamBatch batch = new StreamBatch(end, end.advance(records, stagedCount), records);
+    if (!records.isEmpty()) {
+      StreamBatch batch =
+          new StreamBatch(
+              end,
+              new ProducerPosition(endSequence, endSequence, 0),
+              stagedGaps.toBytes(),
+              records);
       batches.add(batch);
       newBatches.add(batch);
       end = batch.end();
+      nextSequence = endSequence;
       byteCount += records.length();
     }
     // The next batch is likely to have about the same size.
     staged = new WireWriter(Math.min(records.length() / 4 * 5, MAX_BATCH_BYTES));
-    stagedCount = 0;
+    stagedGaps = new WireWriter(stagedGaps.getSize() / 4 * 5);
   }
 }

@@ -51,7 +51,7 @@ final class RelayBuffer {
   private final HttpProducerTable producers;
   private final RequestHistory history;
   private final StalePositionGuard guard;
-  private final TransferTable transfers;
+  private final OpenRequests requests;
   private final RelayOutbox outbox;
   private final MemoryBudget waitingMemory;
   private final BlockedProducers blockedProducers = new BlockedProducers();
@@ -66,10 +66,10 @@ final class RelayBuffer {
       HttpProducerTable producers,
       RequestHistory history,
       StalePositionGuard guard,
-      TransferTable transfers,
+      OpenRequests requests,
       RelayOutbox outbox,
       MemoryBudget waitingMemory) {
-    this.transfers = transfers;
+    this.requests = requests;
     this.context = context;
     this.producers = producers;
     this.history = history;
@@ -175,7 +175,7 @@ final class RelayBuffer {
 
   private boolean hasCapacity(Call call) {
     return outbox.isOpen()
-        && !transfers.hasInheritedTransfer(call.request().producerId())
+        && !requests.hasInheritedRequest(call.request().producerId())
         && outbox.hasCapacity(
             call.partitions(), call.isBulk() ? BULK_QUEUE_BYTES : MAX_QUEUE_BYTES);
   }
@@ -199,9 +199,9 @@ final class RelayBuffer {
       }
       RequestHistory.Comparison comparison = compareRepeat(request, stored);
       long nextSequence =
-          transfers
+          requests
               .findMissingRecords(request.producerId())
-              .map(MissingRecords::firstSequence)
+              .map(RecordSet::firstSequence)
               .orElse(stored.recordCount());
       if (request.body().sequence() > nextSequence || request.body().recordCount() == 0) {
         confirmPosition(
@@ -283,7 +283,7 @@ final class RelayBuffer {
       producers.setPosition(
           producerId, history.addRequest(producerId, body.sequence(), stored, added));
     }
-    outbox.addRecords(producerId, body.sequence(), records, stored.recordCount());
+    outbox.addRecords(producerId, records, stored.recordCount());
     if (call.isBulk()) {
       // Such a client sends one request at a time, so latency limits its rate.
       outbox.flushRecords();
@@ -293,7 +293,7 @@ final class RelayBuffer {
         body.sequence() + body.recordCount(),
         () -> {
           long storedCount =
-              Math.min(producers.getDurableCount(producerId), transfers.getStoredLimit(producerId));
+              Math.min(producers.getDurableCount(producerId), requests.getStoredLimit(producerId));
           if (hasNewRecords) {
             respond(call, storedCount);
           } else {
@@ -305,7 +305,7 @@ final class RelayBuffer {
 
   /** A client may discard all records below a count that it is told, so they must be stored. */
   private void awaitRecords(Call call, long recordCount, Runnable action) {
-    Cancellable wait = transfers.awaitRecords(call.request().producerId(), recordCount, action);
+    Cancellable wait = requests.awaitRecords(call.request().producerId(), recordCount, action);
     Futures.onCompletion(call.response(), (unused, cause) -> wait.cancel());
   }
 

@@ -10,57 +10,73 @@ import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.MemoryBudget;
+import dev.gtflow.protocol.ingest.InheritedPositions;
+import dev.gtflow.protocol.ingest.ProducerPosition;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.StreamBatch;
-import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.range.RangeLookup;
+import dev.gtflow.protocol.range.RangeMap;
+import dev.gtflow.protocol.range.RangeTable;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.WireWriter;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.source.SectionFormat;
 import dev.gtflow.runtime.task.TaskContext;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records that a relay has accepted for one source. It partitions them, checkpoints where each
- * one goes, and then forwards them. The records themselves are not logged, since their clients keep
- * them. Each partition has a queue of its own, so a stalled one delays no other.
+ * The records that a relay has accepted for one source. It numbers them in a stream of its own,
+ * checkpoints the hash ranges of each request, and then forwards them. The records themselves are
+ * not logged, since their clients keep them. Each partition has a queue of its own, so a stalled
+ * one delays no other.
  */
 final class RelayOutbox implements CheckpointParticipant {
 
   /** The source's tasks have a tick of their own, so records wait only for this part of one. */
   private static final int CHECKPOINTS_PER_TICK = 6;
 
+  /**
+   * The section of format level 4.
+   *
+   * @param legacyBitmaps all that remain
+   */
+  record Section(
+      OpenRequests.Section requests, Map<String, LegacyTransfers.MissingRecords> legacyBitmaps) {}
+
   private final TaskContext context;
   private final JobEndpoints.Endpoint source;
   private final ClusterConnection connection;
   private final LegacyRelayState legacyState;
   private final MemoryBudget memory;
-  private final TransferTable transfers;
+  private final LegacyTransfers legacyTransfers = new LegacyTransfers();
+  private final OpenRequests requests;
+  private final RangeMap rangeMap;
   private final RangeLookup ranges;
 
-  /** By partition; null until it is claimed. */
+  /**
+   * In the order of the range map, whose indexes "partitions" are here; null until it is claimed.
+   */
   private final @Nullable PartitionQueue[] queues;
 
-  private final BitSet requestedPartitions = new BitSet();
-  private final Map<TaskId, List<Transfer.Part>> inheritedParts = new TreeMap<>();
+  private final Map<TaskId, Integer> indexesByTask = new HashMap<>();
 
   /** Completed and used on the main loop. */
   private final CompletableFuture<BatchForwarder> forwarder = new CompletableFuture<>();
 
-  private CompletableFuture<Void> legacySend = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> legacyCall = CompletableFuture.completedFuture(null);
   private Runnable capacityListener = () -> {};
-  private boolean isOpen;
+
   private boolean isCheckpointScheduled;
   private boolean isChanged;
   private boolean isFlushDue;
@@ -71,24 +87,25 @@ final class RelayOutbox implements CheckpointParticipant {
       JobEndpoints.Endpoint source,
       ClusterConnection connection,
       LegacyRelayState legacyState,
-      TransferTable transfers,
+      OpenRequests requests,
       MemoryBudget memory) {
     this.context = context;
     this.source = source;
     this.connection = connection;
     this.legacyState = legacyState;
     this.memory = memory;
-    this.transfers = transfers;
-    ranges = new RangeLookup(context.getJob().getRangeMap(source.getCurrentGeneration().groupId()));
-    queues = new PartitionQueue[source.getCurrentGeneration().partitionCount()];
+    this.requests = requests;
+    rangeMap = context.getJob().getRangeMap(source.getCurrentGeneration().groupId());
+    ranges = new RangeLookup(rangeMap);
+    queues = new PartitionQueue[ranges.getRangeCount()];
   }
 
-  /** Resolves the restored transfers. {@code listener} runs when queues have opened or shrunk. */
+  /** Resolves the restored requests. {@code listener} runs when queues have opened or shrunk. */
   void startForwarding(Runnable listener) {
     capacityListener = listener;
     EventLoop taskLoop = context.getLoop();
     String jobName = context.getJob().name();
-    String producerId = ProducerRequest.RELAY_ID_PREFIX + context.getTaskId().partition() + "/2";
+    String producerId = ProducerRequest.RELAY_ID_PREFIX + context.getTaskId().partition() + "/4";
     long epoch = context.getEpoch();
     context.executeOnMainLoop(
         () ->
@@ -99,40 +116,54 @@ final class RelayOutbox implements CheckpointParticipant {
                     producerId,
                     epoch,
                     new ForwarderListener(taskLoop))));
-    for (Transfer.Part part : transfers.finishRestore()) {
-      TaskId task =
-          new TaskId(context.getTaskId().jobId(), part.transfer().groupId(), part.getPartition());
-      inheritedParts.computeIfAbsent(task, unused -> new ArrayList<>()).add(part);
+    BitSet inheritedPartitions = new BitSet();
+    for (HashRange range : requests.finishRestore()) {
+      inheritedPartitions.set(
+          ranges.selectIndex((int) range.start()), ranges.selectIndex((int) (range.end() - 1)) + 1);
     }
-    inheritedParts.keySet().forEach(this::fetchPosition);
-    isOpen = !legacyState.hasRecords();
+    claimPartitions(inheritedPartitions);
     if (legacyState.hasRecords()) {
-      legacySend = legacyState.sendRecords(context, connection);
+      legacyCall = legacyState.sendRecords(context, connection);
       Futures.onCompletion(
-          legacySend, (unused, cause) -> taskLoop.execute(() -> finishLegacySend(cause)));
+          legacyCall,
+          (unused, cause) ->
+              taskLoop.execute(() -> finishConversion(cause, legacyState::discardRecords)));
+    } else if (legacyTransfers.hasTransfers()) {
+      CompletableFuture<List<InheritedPositions.Counted>> fetch =
+          legacyTransfers.fetchPositions(context, connection, source);
+      legacyCall = fetch;
+      Futures.onCompletion(
+          fetch,
+          (positions, cause) ->
+              taskLoop.execute(
+                  () ->
+                      finishConversion(
+                          cause, () -> legacyTransfers.convertTransfers(positions, requests))));
+    } else if (!legacyTransfers.isConverted()) {
+      legacyTransfers.convertTransfers(List.of(), requests);
     }
   }
 
   /** Returns whether records can be added and awaited. */
   boolean isOpen() {
-    return isOpen;
+    return !legacyState.hasRecords() && legacyTransfers.isConverted();
   }
 
   /** Gives records their routing hashes, which for unkeyed ones follow from their numbers. */
   RecordBuffer routeRecords(String producerId, long sequence, Bytes records) {
     RecordBuffer buffer = new RecordBuffer();
     buffer.addRecords(source.keyRule(), records);
+    buffer.setFirstSequence(sequence);
     if (source.keyRule().kind() == SourceKeyRule.Kind.NONE) {
-      buffer.assignRoutingHashes(sequence, producerId.hashCode());
+      buffer.assignRoutingHashes(producerId.hashCode());
     }
     return buffer;
   }
 
   BitSet selectPartitions(RecordBuffer records) {
-    int partitionCount = source.getCurrentGeneration().partitionCount();
-    BitSet partitions = new BitSet(partitionCount);
+    BitSet partitions = new BitSet(queues.length);
     for (int index = 0; index < records.getRecordCount(); index++) {
-      partitions.set(records.selectPartition(index, ranges));
+      partitions.set(ranges.selectIndex(records.getRoutingHash(index)));
     }
     return partitions;
   }
@@ -154,80 +185,82 @@ final class RelayOutbox implements CheckpointParticipant {
     return true;
   }
 
-  /** Claims partitions on their first use, so that a job without HTTP input pays nothing. */
+  /**
+   * Claims partitions on their first use, so that a job without HTTP input pays nothing. A claim
+   * fences earlier relays, so its position is final.
+   */
   void claimPartitions(BitSet partitions) {
-    partitions.stream().forEach(partition -> fetchPosition(getTask(partition)));
+    partitions.stream()
+        .forEach(
+            index -> {
+              TaskId task = getTask(index);
+              if (indexesByTask.putIfAbsent(task, index) == null) {
+                context.executeOnMainLoop(() -> forwarder.join().claimPartition(task));
+              }
+            });
   }
 
   /**
-   * Accepts those of {@code records} that are missing or new.
+   * Accepts those of {@code records} that are missing or new. No missing record precedes them.
    *
-   * @param sequence the number of the first record; no missing record precedes it
    * @param acceptedCount the number of the first new record
    */
-  void addRecords(String producerId, long sequence, RecordBuffer records, long acceptedCount) {
-    MissingRecords missing =
-        transfers
+  void addRecords(String producerId, RecordBuffer records, long acceptedCount) {
+    RecordSet missing =
+        requests
             .findMissingRecords(producerId)
-            .orElse(new MissingRecords(acceptedCount, Bytes.EMPTY));
-    long endSequence = sequence + records.getRecordCount();
+            .orElse(new RecordSet(acceptedCount, acceptedCount, List.of()));
+    long endSequence = records.getSequence(records.getRecordCount());
     if (endSequence <= missing.firstSequence()) {
       return;
     }
-    int firstIndex = (int) (missing.firstSequence() - sequence);
-    BitSet missingIndexes = missing.getIndexes();
+    // A range without missing records starts with the new ones.
+    RangeTable<Long> starts = missing.toTable();
+    starts.updateValues(HashRange.FULL, start -> Math.min(start, acceptedCount));
+    LongPredicate wasStored = legacyTransfers.createStoredTest(producerId);
+    long relayOffset = requests.getNextRelaySequence() - missing.firstSequence();
     BitSet usedPartitions = new BitSet(queues.length);
-    WireWriter targets = new WireWriter(records.getRecordCount() - firstIndex + 2 * Long.BYTES);
     long byteCount = 0;
-    for (int index = firstIndex; index < records.getRecordCount(); index++) {
-      if (sequence + index < acceptedCount && !missingIndexes.get(index - firstIndex)) {
-        targets.writeVarInt(0);
-        continue;
+    for (int index = (int) (missing.firstSequence() - records.getSequence(0));
+        index < records.getRecordCount();
+        index++) {
+      long sequence = records.getSequence(index);
+      int routingHash = records.getRoutingHash(index);
+      if (sequence >= acceptedCount
+          || (sequence < missing.endSequence()
+              && sequence >= starts.getValue(routingHash)
+              && !wasStored.test(sequence))) {
+        int partition = ranges.selectIndex(routingHash);
+        Bytes record = records.getRecord(index);
+        getQueue(partition).addRecord(sequence + relayOffset, record);
+        byteCount += record.length();
+        usedPartitions.set(partition);
       }
-      int partition = records.selectPartition(index, ranges);
-      Bytes record = records.getRecord(index);
-      getQueue(partition).addRecord(record);
-      byteCount += record.length();
-      usedPartitions.set(partition);
-      targets.writeVarInt(partition + 1);
     }
     memory.acquireBytes(byteCount);
-    int[] partitions = usedPartitions.stream().toArray();
-    long[] endCounts = new long[partitions.length];
-    Arrays.setAll(endCounts, index -> getQueue(partitions[index]).getRecordCount());
-    Transfer transfer =
-        new Transfer(
-            transfers.takeNumber(),
+    for (int first = usedPartitions.nextClearBit(0); first < queues.length; ) {
+      int next = usedPartitions.nextSetBit(first);
+      int end = next < 0 ? queues.length : next;
+      starts.updateValues(
+          new HashRange(getRange(first).start(), getRange(end - 1).end()),
+          unused -> RecordSet.NO_RECORDS);
+      first = usedPartitions.nextClearBit(end);
+    }
+    OpenRequests.Progress request =
+        requests.addRequest(
             producerId,
-            missing.firstSequence(),
-            source.getCurrentGeneration().groupId(),
-            targets.toBytes(),
-            partitions,
-            endCounts);
-    transfers
-        .addTransfer(transfer, endSequence)
-        .forEach(part -> getQueue(part.getPartition()).addPart(part));
+            new RecordSet(missing.firstSequence(), endSequence, List.of()).withStarts(starts),
+            usedPartitions.cardinality());
+    usedPartitions.stream().forEach(partition -> getQueue(partition).addRequest(request));
     scheduleCheckpoint();
   }
 
   /** Stops waiting for the producer's missing records below {@code endSequence}. */
   void abandonRecords(String producerId, long endSequence) {
     long firstSequence =
-        transfers
-            .findMissingRecords(producerId)
-            .map(MissingRecords::firstSequence)
-            .orElse(endSequence);
+        requests.findMissingRecords(producerId).map(RecordSet::firstSequence).orElse(endSequence);
     if (firstSequence < endSequence) {
-      transfers.addTransfer(
-          new Transfer(
-              transfers.takeNumber(),
-              producerId,
-              firstSequence,
-              source.getCurrentGeneration().groupId(),
-              Bytes.EMPTY,
-              new int[0],
-              new long[0]),
-          endSequence);
+      requests.addRequest(producerId, new RecordSet(firstSequence, endSequence, List.of()), 0);
       scheduleCheckpoint();
     }
   }
@@ -240,7 +273,7 @@ final class RelayOutbox implements CheckpointParticipant {
 
   /** Ends the forwarder, through the main loop's own queue since the task's has stopped. */
   void close() {
-    CompletableFuture<Void> send = legacySend;
+    CompletableFuture<?> send = legacyCall;
     connection
         .getLoop()
         .execute(
@@ -253,7 +286,7 @@ final class RelayOutbox implements CheckpointParticipant {
 
   @Override
   public boolean hasChanges() {
-    return isChanged || transfers.hasChanges();
+    return isChanged || requests.hasChanges();
   }
 
   @Override
@@ -266,22 +299,30 @@ final class RelayOutbox implements CheckpointParticipant {
     if (legacyState.hasRecords()) {
       return new CheckpointSection(legacyState.encodeRecords(), () -> {});
     }
+    if (!legacyTransfers.isConverted()) {
+      return new CheckpointSection(
+          SectionFormat.encode(
+              LegacyTransfers.Section.class, legacyTransfers.createSnapshot(), FormatLevel.V3),
+          () -> {});
+    }
     Map<TaskId, List<StreamBatch>> added = new TreeMap<>();
     for (int partition = 0; partition < queues.length; partition++) {
       if (queues[partition] != null) {
-        added.put(getTask(partition), getQueue(partition).takeNewBatches());
+        added.put(
+            getTask(partition),
+            getQueue(partition).takeNewBatches(requests.getNextRelaySequence()));
       }
     }
     added.values().removeIf(List::isEmpty);
-    Runnable finishEmptyTransfers = transfers.takeDurabilityAction();
+    Runnable finishEmptyRequests = requests.takeDurabilityAction();
     return new CheckpointSection(
         SectionFormat.encode(
-            TransferTable.Section.class,
-            transfers.takeSection(isSnapshot),
+            Section.class,
+            new Section(requests.takeSection(isSnapshot), legacyTransfers.retainBitmaps(requests)),
             context.getFeatureLevel()),
         () -> {
           forwardBatches(added, isFlush);
-          finishEmptyTransfers.run();
+          finishEmptyRequests.run();
           capacityListener.run();
         });
   }
@@ -293,7 +334,13 @@ final class RelayOutbox implements CheckpointParticipant {
       return;
     }
     legacyState.discardRecords();
-    transfers.restoreSection(SectionFormat.decode(TransferTable.Section.class, data));
+    if (SectionFormat.readLevel(data) < FormatLevel.V4) {
+      legacyTransfers.restoreSection(SectionFormat.decode(LegacyTransfers.Section.class, data));
+    } else {
+      Section section = SectionFormat.decode(Section.class, data);
+      requests.restoreSection(section.requests());
+      legacyTransfers.restoreBitmaps(section.legacyBitmaps());
+    }
   }
 
   @Override
@@ -306,14 +353,13 @@ final class RelayOutbox implements CheckpointParticipant {
     return !isSnapshotDue;
   }
 
-  private void finishLegacySend(@Nullable Throwable cause) {
+  private void finishConversion(@Nullable Throwable cause, Runnable conversion) {
     if (cause != null) {
       suspendIfOwner(RequestException.from(cause));
       return;
     }
-    legacyState.discardRecords();
+    conversion.run();
     isChanged = true;
-    isOpen = true;
     capacityListener.run();
   }
 
@@ -331,28 +377,12 @@ final class RelayOutbox implements CheckpointParticipant {
     }
   }
 
-  /**
-   * A claim fences earlier relays, and a retired task stores nothing more, so the position is
-   * final.
-   */
-  private void fetchPosition(TaskId task) {
-    int groupId = source.getCurrentGeneration().groupId();
-    if (task.groupId() != groupId) {
-      context.executeOnMainLoop(() -> forwarder.join().fetchFinalPosition(task, groupId));
-    } else if (!requestedPartitions.get(task.partition())) {
-      requestedPartitions.set(task.partition());
-      context.executeOnMainLoop(() -> forwarder.join().claimPartition(task));
-    }
-  }
-
-  private void handlePosition(TaskId task, StreamPosition stored) {
-    inheritedParts
-        .getOrDefault(task, List.of())
-        .forEach(part -> transfers.resolvePart(part, stored.recordCount()));
-    inheritedParts.remove(task);
-    if (task.groupId() == source.getCurrentGeneration().groupId()) {
-      queues[task.partition()] = new PartitionQueue(stored);
-    }
+  private void handleGrant(TaskId task, ProducerRequest.Response grant) {
+    int index = requireNonNull(indexesByTask.get(task));
+    RangeTable<ProducerPosition> positions = new RangeTable<>(ProducerPosition.START);
+    grant.inherited().addPositions(positions, getRange(index), grant.position());
+    requests.resolveRange(getRange(index), positions);
+    queues[index] = new PartitionQueue(grant.position());
     capacityListener.run();
   }
 
@@ -373,9 +403,15 @@ final class RelayOutbox implements CheckpointParticipant {
     return requireNonNull(queues[partition]);
   }
 
-  private TaskId getTask(int partition) {
+  private HashRange getRange(int index) {
+    return rangeMap.entries().get(index).range();
+  }
+
+  private TaskId getTask(int index) {
     return new TaskId(
-        context.getTaskId().jobId(), source.getCurrentGeneration().groupId(), partition);
+        context.getTaskId().jobId(),
+        source.getCurrentGeneration().groupId(),
+        rangeMap.entries().get(index).partition());
   }
 
   private final class ForwarderListener implements BatchForwarder.Listener {
@@ -386,17 +422,17 @@ final class RelayOutbox implements CheckpointParticipant {
     }
 
     @Override
-    public void onPosition(TaskId task, StreamPosition stored) {
-      taskLoop.execute(() -> handlePosition(task, stored));
+    public void onGrant(TaskId task, ProducerRequest.Response grant) {
+      taskLoop.execute(() -> handleGrant(task, grant));
     }
 
     @Override
-    public void onAcknowledged(TaskId task, long recordCount) {
+    public void onAcknowledged(TaskId task, long sequence) {
       taskLoop.execute(
           () -> {
-            PartitionQueue queue = getQueue(task.partition());
+            PartitionQueue queue = getQueue(requireNonNull(indexesByTask.get(task)));
             long previousBytes = queue.getByteCount();
-            queue.acknowledgeRecords(recordCount, transfers::finishPart);
+            queue.acknowledgeRecords(sequence, requests::finishTask);
             if (queue.getByteCount() < previousBytes) {
               memory.releaseBytes(previousBytes - queue.getByteCount());
               capacityListener.run();

@@ -10,7 +10,6 @@ import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.host.TaskPlugin;
 import dev.gtflow.runtime.host.TaskRouter;
 import dev.gtflow.runtime.route.RouteService;
@@ -96,9 +95,7 @@ public final class RelayPlugin implements TaskPlugin {
       JobDefinition definition = JobDefinitions.decodeDefinition(context.getJob());
       String sectionSuffix = definition.getRelaySectionSuffix(source.name());
       boolean reusesSections = definition.listSourcesWithReusedSections().contains(source.name());
-      StalePositionGuard guard =
-          new StalePositionGuard(
-              () -> reusesSections && context.getFeatureLevel() >= FormatLevel.V3);
+      StalePositionGuard guard = new StalePositionGuard(reusesSections);
       RequestHistory history = new RequestHistory();
       HttpProducerTable producers =
           new HttpProducerTable(
@@ -116,14 +113,14 @@ public final class RelayPlugin implements TaskPlugin {
           .getSourceQueue(source.name())
           .setUnreportedWait(
               () -> producers.hasActiveProducer() ? nodeFailures.estimateWaitNanos() : 0);
-      TransferTable transfers = new TransferTable();
+      OpenRequests requests = new OpenRequests();
       RelayOutbox outbox =
           new RelayOutbox(
               context,
               source,
               connection,
               new LegacyRelayState(producers, history),
-              transfers,
+              requests,
               memory.createShare());
       context.addParticipant("relay-history/" + sectionSuffix, history);
       if (reusesSections) {
@@ -134,7 +131,7 @@ public final class RelayPlugin implements TaskPlugin {
       buffers.put(
           source.name(),
           new RelayBuffer(
-              context, producers, history, guard, transfers, outbox, memory.createShare()));
+              context, producers, history, guard, requests, outbox, memory.createShare()));
     }
     HttpProducerTable.addComponent(context, tables);
     context.addComponent(new Relay(buffers));

@@ -4,7 +4,6 @@ import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
-import java.util.function.BooleanSupplier;
 
 /**
  * Detects repeats of records that a removed source may have received. A source that was added again
@@ -12,26 +11,26 @@ import java.util.function.BooleanSupplier;
  */
 final class StalePositionGuard implements CheckpointParticipant {
   private final RequestHistory ownRequests = new RequestHistory();
-  private final BooleanSupplier isEnabled;
+  private final boolean isEnabled;
 
-  /** Writes and detects nothing until {@code isEnabled} returns true. */
-  StalePositionGuard(BooleanSupplier isEnabled) {
+  /** Writes and detects nothing unless {@code isEnabled}. */
+  StalePositionGuard(boolean isEnabled) {
     this.isEnabled = isEnabled;
   }
 
   /** Records that the source itself receives {@code added}, which begins at {@code start}. */
   void addRequest(String producerId, StreamPosition start, NumberedRecords added) {
-    if (isEnabled.getAsBoolean()) {
+    if (isEnabled) {
       ownRequests.addRequest(producerId, start.recordCount(), start, added);
     }
   }
 
   boolean mayPrecedeRemoval(String producerId, long sequence) {
-    return isEnabled.getAsBoolean() && !ownRequests.coversSequence(producerId, sequence);
+    return isEnabled && !ownRequests.coversSequence(producerId, sequence);
   }
 
   void removeProducer(String producerId) {
-    if (isEnabled.getAsBoolean()) {
+    if (isEnabled) {
       ownRequests.removeProducer(producerId);
     }
   }
@@ -53,7 +52,7 @@ final class StalePositionGuard implements CheckpointParticipant {
 
   @Override
   public void beginSnapshot() {
-    if (isEnabled.getAsBoolean()) {
+    if (isEnabled) {
       ownRequests.beginSnapshot();
     }
   }

@@ -401,7 +401,8 @@ class EarlierReleaseJobTest {
             List.of(),
             List.of(),
             deployed.sinkClock(),
-            /* regroupingId= */ 0);
+            /* regroupingId= */ 0,
+            0);
     List<TaskGroup> groups = new ArrayList<>(JobDefinitions.listChainGroups(definition.plan()));
     groups.addAll(ReconfigurationSteps.listUsedGroups(job, definition));
     JobInfo replacement =

@@ -92,7 +92,8 @@ class UpgradeLimitTest {
                     List.of(),
                     List.of(),
                     deployed.sinkClock(),
-                    /* regroupingId= */ 0),
+                    /* regroupingId= */ 0,
+                    0),
                 newPlan);
 
     TaskLimit.checkPlanChange(view, oldPlan, newPlan);

@@ -22,6 +22,8 @@ import java.util.stream.Stream;
  * @param origins one for each restore that led to this job, oldest first
  * @param migrations oldest first
  * @param regroupingId identifies the last upgrade that allowed a regrouping, or is 0
+ * @param firstProducerGroupId the tasks of earlier groups have passed their producers' positions to
+ *     their children. Below format level 4, retired tasks kept them
  */
 public record JobDefinition(
     int formatVersion,
@@ -35,7 +37,8 @@ public record JobDefinition(
     @Since(2) List<JobOrigin> origins,
     @Since(2) List<Migration> migrations,
     @Since(3) SinkClock sinkClock,
-    @Since(3) long regroupingId) {
+    @Since(3) long regroupingId,
+    @Since(4) int firstProducerGroupId) {
 
   public static final int FORMAT_VERSION = 2;
 
@@ -67,6 +70,7 @@ public record JobDefinition(
         List.of(),
         List.of(),
         SinkClock.DEFAULT,
+        0,
         0);
   }
 
@@ -146,7 +150,8 @@ public record JobDefinition(
         origins,
         migrations,
         sinkClock,
-        regroupingId);
+        regroupingId,
+        firstProducerGroupId);
   }
 
   /** Returns the definition of a job that is restored from a backup of this one. */
@@ -165,7 +170,8 @@ public record JobDefinition(
         extended,
         migrations,
         sinkClock,
-        regroupingId);
+        regroupingId,
+        firstProducerGroupId);
   }
 
   public JobDefinition withSinkClock(SinkClock clock) {
@@ -181,7 +187,8 @@ public record JobDefinition(
         origins,
         migrations,
         clock,
-        regroupingId);
+        regroupingId,
+        firstProducerGroupId);
   }
 
   public JobDefinition withReconfiguration(Reconfiguration change) {
@@ -200,7 +207,8 @@ public record JobDefinition(
             .map(migration -> migration.recordAddedSources(listReaddedSources(change.plan())))
             .toList(),
         sinkClock,
-        regroupingId);
+        regroupingId,
+        firstProducerGroupId);
   }
 
   /** Returns the definition after the unfinished change has succeeded. */
@@ -236,7 +244,8 @@ public record JobDefinition(
             origins,
             Stream.concat(migrations.stream(), change.findMigration().stream()).toList(),
             sinkClock,
-            code.allowsRegrouping() ? change.operationId() : regroupingId)
+            code.allowsRegrouping() ? change.operationId() : regroupingId,
+            isReplacingTasks() ? plan.computeNextGroupId() : firstProducerGroupId)
         .finishReconfiguration(change.operationId(), "", Optional.empty());
   }
 

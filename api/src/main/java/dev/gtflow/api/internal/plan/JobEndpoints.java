@@ -19,7 +19,8 @@ public record JobEndpoints(
     List<Endpoint> sources,
     List<Endpoint> sinks,
     List<JobOrigin> origins,
-    List<SchemaChange> schemaChanges) {
+    List<SchemaChange> schemaChanges,
+    int firstProducerGroupId) {
   /** What one migration did to a sink, or to the class names of a source. */
   public record SchemaChange(String sinkName, Migration migration, Schema from, Schema to) {}
 
@@ -77,7 +78,8 @@ public record JobEndpoints(
         listEndpoints(definition, StageKind.SOURCE, history),
         listEndpoints(definition, StageKind.SINK, history),
         definition.origins(),
-        schemaChanges);
+        schemaChanges,
+        definition.firstProducerGroupId());
   }
 
   private static List<Endpoint> listEndpoints(

@@ -36,16 +36,14 @@ final class IntentLog {
         .toList();
   }
 
-  void addEntries(boolean isStored, List<SendIntent.Entry> entries) {
-    int slot = 0;
+  /** Replaces all intents, also the unresolved ones. */
+  void setStoredEntries(List<SendIntent.Entry> entries) {
+    intentsBySlot.clear();
     for (int start = 0; start < entries.size(); start += SendIntent.MAX_ENTRY_COUNT) {
-      while (intentsBySlot.containsKey(slot)) {
-        slot++;
-      }
       int end = Math.min(entries.size(), start + SendIntent.MAX_ENTRY_COUNT);
-      intentsBySlot.put(slot, SendIntent.create(isStored, entries.subList(start, end)));
-      slotCount = Math.max(slotCount, slot + 1);
+      intentsBySlot.put(intentsBySlot.size(), SendIntent.create(true, entries.subList(start, end)));
     }
+    slotCount = Math.max(slotCount, intentsBySlot.size());
   }
 
   void removeIntentsBefore(long offset) {
@@ -54,14 +52,8 @@ final class IntentLog {
 
   /** Drops the stored entries from {@code offset} on, and every unresolved one. */
   void truncateEntries(long offset) {
-    List<SendIntent.Entry> retained =
-        listEntries(true, 0).stream().filter(entry -> entry.offset() < offset).toList();
-    intentsBySlot.clear();
-    addEntries(true, retained);
-  }
-
-  void removeUnresolvedIntents() {
-    intentsBySlot.values().removeIf(intent -> !intent.isStored());
+    setStoredEntries(
+        listEntries(true, 0).stream().filter(entry -> entry.offset() < offset).toList());
   }
 
   void collectState(Map<String, String> state) {

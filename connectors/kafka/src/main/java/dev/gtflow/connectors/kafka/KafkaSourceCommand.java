@@ -15,11 +15,9 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -45,10 +43,13 @@ import picocli.CommandLine.Parameters;
 final class KafkaSourceCommand extends ConnectorCommand {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
 
-  /** Each poll with records costs a Kafka transaction. */
+  /** Each poll asks Kafka for the topic's id. */
   private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(25);
 
-  /** Each unacknowledged record takes about 60 bytes outside its producer's buffer. */
+  /**
+   * Stops polling before the small records of a stalled job fill a producer's buffer, which would
+   * block.
+   */
   private static final long MAX_PENDING_RECORD_COUNT = Runtime.getRuntime().maxMemory() / 512;
 
   private final KafkaInstance instance = new KafkaInstance();
@@ -58,7 +59,6 @@ final class KafkaSourceCommand extends ConnectorCommand {
   /** Where paused partitions continue once the job has acknowledged their truncated records. */
   private final Map<TopicPartition, OffsetAndMetadata> deferredOffsets = new HashMap<>();
 
-  private final Set<String> mismatchedProducerIds = new HashSet<>();
   private List<Integer> offlinePartitions = List.of();
   private Optional<EventTimeProducerCheck> producerCheck = Optional.empty();
   private boolean hasClaimedProducers;
@@ -77,7 +77,7 @@ final class KafkaSourceCommand extends ConnectorCommand {
   @Option(
       names = "--skip-unverified",
       description =
-          "Omits the records that the job may already have, if Kafka has lost some that a comparison needs.")
+          "For records that revision 9acb93c8 or earlier sent: omits those that the job may already have, if Kafka has lost some that a comparison needs.")
   private boolean skipsUnverifiedRecords;
 
   @Option(
@@ -160,8 +160,7 @@ final class KafkaSourceCommand extends ConnectorCommand {
         stalls.checkProgress(forwarders, isFull);
         saveState(session);
         forwarders.values().forEach(PartitionForwarder::sendPreparedRecords);
-        forwarders.forEach(
-            (partition, forwarder) -> forwarder.verifyReplay(getEndOffset(partition)));
+
         LockSupport.parkNanos(startNanos + MIN_POLL_INTERVAL.toNanos() - System.nanoTime());
       }
       forwarders.values().forEach(PartitionForwarder::flushRecords);
@@ -174,7 +173,7 @@ final class KafkaSourceCommand extends ConnectorCommand {
         throw new ConnectorException(
             requireNonNull(e.getMessage()), e, ConnectorException.Kind.TRANSIENT);
       }
-      throw e.getCode().equals(ProducerErrors.INPUT_MISMATCH) ? handleMismatch(e) : e;
+      throw e;
     } finally {
       forwarders.values().forEach(PartitionForwarder::abortProducer);
       forwarders.clear();
@@ -183,40 +182,22 @@ final class KafkaSourceCommand extends ConnectorCommand {
     }
   }
 
-  private ConnectorException handleMismatch(RequestException mismatch) {
-    String cause = "the job has records after the saved position that Kafka no longer has";
-    List<String> producerIds =
-        forwarders.values().stream()
-            .map(PartitionForwarder::getProducerId)
-            .filter(id -> requireNonNull(mismatch.getMessage()).contains("\"" + id + "\""))
-            .toList();
-    return (skipsDeletedRecords || skipsUnverifiedRecords)
-            && mismatchedProducerIds.addAll(producerIds)
-        ? new ConnectorException(cause, mismatch, ConnectorException.Kind.TRANSIENT)
-        : new ConnectorException(
-            cause
-                + "; adding --skip-unverified omits those that the job may have, and may so lose some;"
-                + " a new --name sends all that Kafka has, and the job gets twice those already sent");
-  }
-
-  /** Replaces a replay for which Kafka lacks records, as far as the options allow. */
-  private void resolveReplay(KafkaSession session, TopicPartition partition, long firstOffset)
-      throws IOException {
-    PartitionForwarder forwarder = getForwarder(partition);
-    boolean skipsPrefix = skipsDeletedRecords && firstOffset > forwarder.getNextOffset().offset();
-    boolean isMismatched = mismatchedProducerIds.contains(forwarder.getProducerId());
-    if (!forwarder.isReplaying() || !(skipsPrefix || isMismatched)) {
-      return;
-    }
+  /** Finds the offsets of records that the job stored at format level 3 or lower. */
+  private void replayCountedRecords(
+      KafkaSession session, TopicPartition partition, long firstOffset) throws IOException {
     try (PartitionScanner scanner = kafka.createScanner(partition, IsolationLevel.READ_COMMITTED)) {
       session.monitorConsumer(scanner.consumer());
       // The job has no record after the start of an open transaction, at which a scan would block.
       long stableOffset = fetchLatestEndOffset(partition, IsolationLevel.READ_COMMITTED);
-      forwarder.findCutAmongDeletedRecords(scanner, stableOffset);
-      if (isMismatched && skipsUnverifiedRecords && forwarder.isReplaying()) {
-        forwarder.skipReplay(scanner, stableOffset);
-      }
+      boolean isReplayed =
+          getForwarder(partition)
+              .tryReplayRecords(scanner, firstOffset, stableOffset, skipsUnverifiedRecords);
       session.requireSameTopic();
+      if (!isReplayed) {
+        throw new ConnectorException(
+            "the job has records after the saved position that Kafka no longer has; adding --skip-unverified omits those that the job may have, and may so lose some;"
+                + " a new --name sends all that Kafka has, and the job gets twice those already sent");
+      }
     }
   }
 
@@ -242,11 +223,8 @@ final class KafkaSourceCommand extends ConnectorCommand {
         .nextOffsets()
         .forEach(
             (partition, endOffset) -> {
-              PartitionForwarder forwarder = getForwarder(partition);
-              if (!forwarder.prepareRecords(
-                  omitOversizedRecords(records.records(partition)), endOffset)) {
-                consumer.seek(partition, forwarder.getNextOffset());
-              }
+              getForwarder(partition)
+                  .prepareRecords(omitOversizedRecords(records.records(partition)), endOffset);
               checkMissingRecords(partition);
             });
   }
@@ -333,7 +311,9 @@ final class KafkaSourceCommand extends ConnectorCommand {
       added.forEach(
           partition -> consumer.seek(partition, getForwarder(partition).getNextOffset().offset()));
       for (TopicPartition partition : added) {
-        resolveReplay(session, partition, requireNonNull(firstOffsets.get(partition)));
+        if (getForwarder(partition).needsReplay()) {
+          replayCountedRecords(session, partition, requireNonNull(firstOffsets.get(partition)));
+        }
         validateStoredRecords(consumer, partition);
         validateOffset(session, consumer, partition);
         checkMissingRecords(partition);
@@ -440,7 +420,7 @@ final class KafkaSourceCommand extends ConnectorCommand {
               PartitionForwarder forwarder = getForwarder(partition);
               long nextOffset =
                   deferredOffsets.getOrDefault(partition, forwarder.getNextOffset()).offset();
-              if (forwarder.cancelRepeat() || offset < nextOffset) {
+              if (offset < nextOffset) {
                 // The job may already have the records that Kafka lacks.
                 validateStoredRecords(consumer, partition);
                 consumer.seek(partition, forwarder.getNextOffset());
@@ -467,6 +447,9 @@ final class KafkaSourceCommand extends ConnectorCommand {
     if (offset >= firstOffset) {
       requireCurrentLeader(partition, offset);
       throw createBeyondEndError(partition, offset);
+    }
+    if (getForwarder(partition).hasStoredRecordsBefore(firstOffset)) {
+      return new OffsetAndMetadata(firstOffset);
     }
     String range = "offsets %d to %d of %s".formatted(offset, firstOffset - 1, partition);
     if (!skipsDeletedRecords) {

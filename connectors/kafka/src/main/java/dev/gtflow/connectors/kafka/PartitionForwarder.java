@@ -3,10 +3,10 @@ package dev.gtflow.connectors.kafka;
 import dev.gtflow.client.Producer;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ResumeToken;
-import dev.gtflow.client.StoredRecords;
 import dev.gtflow.connectors.common.ConnectorException;
 import dev.gtflow.connectors.kafka.SendIntent.Entry;
 import dev.gtflow.protocol.ingest.ProducerErrors;
+import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.RecordCursor;
 import java.util.ArrayDeque;
@@ -26,12 +26,21 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one Kafka partition through a producer of its own. For each poll, the caller prepares the
- * records, commits the {@linkplain #collectState state} that names them, and then sends them.
+ * Sends one Kafka partition through a producer of its own, which numbers records by their offsets.
+ * The job therefore recognizes a repeat even if Kafka has since deleted its neighbors. For each
+ * poll, the caller prepares the records, commits the {@linkplain #collectState state}, and then
+ * sends them.
  */
 final class PartitionForwarder {
   private static final String INITIAL_KEY_SUFFIX = "/initial";
-  private static final String REFUSED_KEY_SUFFIX = "/refused";
+
+  /**
+   * A position that can be saved once the job has acknowledged the numbers below {@code
+   * endSequence}.
+   */
+  private record PendingPosition(OffsetAndMetadata offset, long recordCount, long endSequence) {}
+
+  private record OpenPosition(SourcePosition position, Producer producer) {}
 
   private final String stateKey;
   private final Function<ProducerOptions, Producer> producerFactory;
@@ -39,35 +48,30 @@ final class PartitionForwarder {
   private final PositionBookmark bookmark;
   private final ReplayTarget replayTarget;
 
-  /** Records after the saved position that an earlier instance has stored. */
+  /** Records after the saved position that the job has stored without their offsets. */
   private final Set<Entry> storedEntries = new HashSet<>();
 
-  /** Saved intents that Kafka is expected to return again; see {@link #resolveIntents}. */
-  private final Deque<Entry> repeatedEntries = new ArrayDeque<>();
-
-  /** The records from index {@code acknowledgedCount} of the producer's sequence on. */
-  private final Deque<Entry> unacknowledgedEntries = new ArrayDeque<>();
-
+  private final Deque<PendingPosition> pendingPositions = new ArrayDeque<>();
   private final List<ConsumerRecord<String, byte[]>> preparedRecords = new ArrayList<>();
-
-  /**
-   * The length of the sequence up to which records that no intent names must be repeated, or 0.
-   * Intents saved before the producer has verified those would pass other records for them.
-   */
-  private long replayEndCount;
 
   /** The position before the first bookmark, for a backup that has none. */
   private @Nullable String initialPosition;
 
-  /** The last position in the job whose backup was restored. */
-  private @Nullable String refusedPosition;
-
   private CompletableFuture<?> lastFlush = CompletableFuture.completedFuture(null);
   private Producer producer;
-  private long acknowledgedCount;
-  private long truncatedOffsetCount;
-  private OffsetAndMetadata acknowledgedOffset;
+  private SourcePosition acknowledged;
+  private OffsetNumbering numbering;
+  private OffsetNumbering bookmarkedNumbering;
   private OffsetAndMetadata nextOffset;
+
+  /** The number of records before {@link #nextOffset}. */
+  private long readCount;
+
+  /** The number after the last record that this producer or its resume token covers. */
+  private long endSequence;
+
+  /** Whether the job has records without offsets that no intent names. */
+  private boolean needsReplay;
 
   PartitionForwarder(
       KafkaSession session,
@@ -81,19 +85,23 @@ final class PartitionForwarder {
     intents = new IntentLog(session, stateKey);
     replayTarget = new ReplayTarget(session, stateKey);
     initialPosition = session.findState(stateKey + INITIAL_KEY_SUFFIX).orElse(null);
-    refusedPosition = session.findState(stateKey + REFUSED_KEY_SUFFIX).orElse(null);
     OpenPosition start =
         session
             .findState(stateKey)
             .map(saved -> openSavedPosition(SourcePosition.decode(saved)))
             .orElseGet(() -> openFirstPosition(firstOffset));
-    producer = start.producer();
-    truncatedOffsetCount = start.truncatedOffsetCount();
-    continueFromOffset(start.offset(), /* canRepeat= */ true);
+    // A crash may have come between the commit of a new numbering and its bookmark.
+    bookmarkedNumbering = OffsetNumbering.IDENTITY;
+    continueFrom(start);
+    CountedConversion conversion = createConversion(/* hasGap= */ false);
+    if (start.position().isCounted() || !conversion.isComplete()) {
+      conversion.addIntents(intents.listEntries(false, nextOffset.offset()));
+      needsReplay = !conversion.isComplete();
+      if (!needsReplay) {
+        finishConversion(conversion);
+      }
+    }
   }
-
-  private record OpenPosition(
-      OffsetAndMetadata offset, long truncatedOffsetCount, Producer producer) {}
 
   OffsetAndMetadata getNextOffset() {
     return nextOffset;
@@ -101,139 +109,105 @@ final class PartitionForwarder {
 
   /** Returns the offset after the job's last record, if that is beyond the next offset. */
   Optional<OffsetAndMetadata> findStoredEndOffset() {
-    return Stream.concat(storedEntries.stream(), repeatedEntries.stream())
-        .filter(entry -> entry.offset() >= nextOffset.offset())
-        .max(Comparator.comparingLong(Entry::offset))
-        .map(Entry::getNextOffset);
+    StreamPosition latest = producer.getLatestStoredPosition();
+    return Stream.concat(
+            storedEntries.stream().map(Entry::getNextOffset),
+            numbering.findEndOffset(latest.recordCount()).stream()
+                .mapToObj(offset -> SourcePosition.createOffset(offset, latest.hash())))
+        .filter(end -> end.offset() > nextOffset.offset())
+        .max(Comparator.comparingLong(OffsetAndMetadata::offset));
   }
 
-  /** Returns how many records will be acknowledged without further input. */
-  int countPendingRecords() {
-    return replayEndCount == 0 && repeatedEntries.isEmpty() ? unacknowledgedEntries.size() : 0;
+  /**
+   * Returns whether the job is known to have every record from the next offset up to {@code
+   * offset}.
+   */
+  boolean hasStoredRecordsBefore(long offset) {
+    return producer.getLowestStoredSequence() > numbering.computeSequence(offset - 1);
+  }
+
+  /** Returns how many records were read after the position that the job has acknowledged. */
+  long countPendingRecords() {
+    return readCount - acknowledged.recordCount();
   }
 
   /**
    * Continues at an offset that need not follow the records read so far. Returns false if that
-   * needs acknowledgments first: after a truncation, the offsets of pending records belong to other
-   * records, so their intents cannot be kept.
+   * needs acknowledgments first: after a truncation, the offsets of pending positions belong to
+   * other records.
    */
   boolean tryMoveToOffset(OffsetAndMetadata offset) {
     if (offset.offset() < nextOffset.offset()) {
-      if (!unacknowledgedEntries.isEmpty()) {
-        verifyReplay(nextOffset.offset());
+      advancePosition();
+      if (!pendingPositions.isEmpty()) {
         return false;
       }
-      truncatedOffsetCount += nextOffset.offset() - offset.offset();
-      intents.truncateEntries(offset.offset());
-      loadStoredEntries();
+      truncateStoredRecords(offset.offset());
     }
-    nextOffset = offset;
-    removeAcknowledgedEntries();
+    moveToOffset(offset);
     return true;
   }
 
-  /** Drops what the job has from {@code offset} on. Call it before preparing any record. */
+  /** Gives the records from {@code offset} on numbers that no truncated record has had. */
   void truncateStoredRecords(long offset) {
-    findStoredEndOffset().ifPresent(end -> truncatedOffsetCount += end.offset() - offset);
-    cancelRepeat();
+    long unusedSequence =
+        Math.max(
+            Math.max(endSequence, producer.getLatestStoredPosition().recordCount()),
+            numbering.computeSequence(Math.max(offset, nextOffset.offset())));
+    numbering = numbering.renumberFrom(offset, unusedSequence, acknowledged.offset().offset());
     intents.truncateEntries(offset);
     loadStoredEntries();
   }
 
-  /**
-   * Stops relying on Kafka to return stored records again. Returns whether it did rely on that; the
-   * next offset has then changed.
-   */
-  boolean cancelRepeat() {
-    if (repeatedEntries.isEmpty()) {
-      return false;
-    }
-    reopenProducer(removeAcknowledgedEntries());
-    repeatedEntries.clear();
-    unacknowledgedEntries.clear();
-    continueFromOffset(acknowledgedOffset, /* canRepeat= */ false);
-    return true;
-  }
-
-  /**
-   * Takes the records of one poll, after which the consumer is at {@code endOffset}. Returns false
-   * if it took none, and the consumer must seek to {@link #getNextOffset}.
-   */
-  boolean prepareRecords(
-      List<ConsumerRecord<String, byte[]>> records, OffsetAndMetadata endOffset) {
-    List<Entry> entries = new ArrayList<>();
+  /** Takes the records of one poll, after which the consumer is at {@code endOffset}. */
+  void prepareRecords(List<ConsumerRecord<String, byte[]>> records, OffsetAndMetadata endOffset) {
     for (ConsumerRecord<String, byte[]> record : records) {
       if (record.value() != null && record.offset() >= nextOffset.offset()) {
-        Entry entry = Entry.create(record, producer);
-        if (storedEntries.isEmpty() || !storedEntries.remove(entry)) {
-          entries.add(entry);
+        readCount++;
+        replayTarget.recordOffset(record.offset(), readCount);
+        long sequence = numbering.computeSequence(record.offset());
+        if (sequence >= endSequence
+            && (storedEntries.isEmpty() || !storedEntries.remove(Entry.create(record)))) {
           preparedRecords.add(record);
+          endSequence = sequence + 1;
         }
       }
     }
-    List<Entry> expectedEntries =
-        repeatedEntries.stream().takeWhile(entry -> entry.offset() < endOffset.offset()).toList();
-    int repeatedCount = Math.min(entries.size(), repeatedEntries.size());
-    if (!entries.subList(0, repeatedCount).equals(expectedEntries)) {
-      preparedRecords.clear();
-      cancelRepeat();
-      return false;
-    }
-    expectedEntries.forEach(unused -> repeatedEntries.remove());
-    if (replayEndCount == 0) {
-      intents.addEntries(false, entries.subList(repeatedCount, entries.size()));
-    }
-    unacknowledgedEntries.addAll(entries);
     // An empty fetch reports no leader epoch, without which a truncation would go unnoticed.
     if (endOffset.offset() > nextOffset.offset()
         || (endOffset.offset() == nextOffset.offset() && nextOffset.leaderEpoch().isEmpty())) {
-      nextOffset = endOffset;
-    }
-    return true;
-  }
-
-  /**
-   * Continues exactly at a backup's cut, if the refused position determines it. Call it before
-   * preparing any record.
-   */
-  void findCutAmongDeletedRecords(PartitionScanner scanner, long endOffset) {
-    if (refusedPosition == null || !storedEntries.isEmpty()) {
-      return;
-    }
-    SourcePosition refused = SourcePosition.decode(refusedPosition);
-    SourcePosition start =
-        new SourcePosition(nextOffset, producer.getResumeToken(), truncatedOffsetCount);
-    if (refused.offset().offset() <= endOffset && isOfSameJob(refused.token(), start.token())) {
-      UnverifiedRecords unverified = new UnverifiedRecords(producer);
-      new CutFinder(producer, unverified, scanner, start, refused)
-          .findStoredEntries()
-          .ifPresent(entries -> skipEntries(entries, unverified.getToken()));
+      moveToOffset(endOffset);
     }
   }
 
+  boolean needsReplay() {
+    return needsReplay;
+  }
+
   /**
-   * Omits the records that the job may have, instead of repeating them for a comparison. Call it
+   * Finds the job's records without offsets among Kafka's, by their counts and checksums. Call it
    * before preparing any record.
+   *
+   * @param firstOffset the first that Kafka has
+   * @param skipsUnverified whether to omit all records that the job may have, if that fails
+   * @return false if it failed
    */
-  void skipReplay(PartitionScanner scanner, long endOffset) {
-    UnverifiedRecords unverified = new UnverifiedRecords(producer);
-    scanner.scanRecords(
-        nextOffset.offset(),
-        endOffset,
-        records -> unverified.addEntries(listUnresolvedEntries(records, endOffset)));
-    System.err.printf(
-        "gtflow: skipping %s records of %s from offset %s on, which the job may already have%n",
-        unverified.getCandidates().size(), stateKey, acknowledgedOffset.offset());
-    skipEntries(unverified.getCandidates(), unverified.getToken());
-  }
-
-  /** Returns whether the job has records that no intent names, and that are not verified yet. */
-  boolean isReplaying() {
-    return replayEndCount > 0;
-  }
-
-  String getProducerId() {
-    return bookmark.getProducerId();
+  boolean tryReplayRecords(
+      PartitionScanner scanner, long firstOffset, long endOffset, boolean skipsUnverified) {
+    CountedConversion conversion =
+        scanRecords(scanner, firstOffset, endOffset, /* isUnverified= */ false);
+    if (!conversion.isComplete() || conversion.hasMismatch()) {
+      if (!skipsUnverified) {
+        return false;
+      }
+      conversion = scanRecords(scanner, firstOffset, endOffset, /* isUnverified= */ true);
+      System.err.printf(
+          "gtflow: skipping %s records of %s from offset %s on, which the job may already have%n",
+          conversion.getConsumedCount(), stateKey, nextOffset.offset());
+    }
+    needsReplay = false;
+    finishConversion(conversion);
+    return true;
   }
 
   /**
@@ -243,39 +217,19 @@ final class PartitionForwarder {
    * @param endOffset the end of the Kafka partition when this forwarder was created
    */
   long detectMissingRecords(long endOffset) {
-    return replayTarget.detectMissingRecords(
-        nextOffset.offset(),
-        endOffset,
-        offset ->
-            acknowledgedCount
-                + unacknowledgedEntries.stream().filter(entry -> entry.offset() < offset).count()
-                - intents.listEntries(true, offset).size());
+    return replayTarget.detectMissingRecords(nextOffset.offset(), endOffset);
   }
 
-  /** Throws if the job has records that Kafka did not return before {@code endOffset}. */
-  void verifyReplay(long endOffset) {
-    if (replayEndCount > 0 && nextOffset.offset() >= endOffset) {
-      producer.requireCompleteRepeat();
-      endReplay();
-    }
-  }
-
-  /** Adds the acknowledged position, and the intents after it, to {@code state}. */
+  /** Adds the acknowledged position to {@code state}. */
   void collectState(Map<String, String> state) {
-    ResumeToken token = removeAcknowledgedEntries();
-    if (replayEndCount > 0 && acknowledgedCount >= replayEndCount) {
-      endReplay();
-    }
-    if (refusedPosition != null) {
-      state.put(stateKey + REFUSED_KEY_SUFFIX, refusedPosition);
-    }
-    String position = new SourcePosition(acknowledgedOffset, token, truncatedOffsetCount).encode();
+    advancePosition();
+    String position = acknowledged.encode();
     state.put(stateKey, position);
-    intents.removeIntentsBefore(acknowledgedOffset.offset());
+    intents.removeIntentsBefore(acknowledged.offset().offset());
     intents.collectState(state);
     replayTarget.collectState(state);
-    // Otherwise the token counts records after the offset.
-    if (intents.listEntries(true, acknowledgedOffset.offset()).isEmpty()) {
+    // A bookmark cannot name stored records after its offset.
+    if (intents.listEntries(true, acknowledged.offset().offset()).isEmpty()) {
       bookmark.setPosition(position);
       if (initialPosition == null) {
         initialPosition = position;
@@ -286,9 +240,17 @@ final class PartitionForwarder {
 
   void sendPreparedRecords() {
     producer.throwIfFailed();
+    if (!numbering.equals(bookmarkedNumbering)) {
+      // A backup with the new numbers must have their numbering, or its replay would skip records.
+      StallReporter.reportIfSlow("a checkpoint of the job", bookmark.savePosition()::join);
+      bookmarkedNumbering = numbering;
+    }
     for (ConsumerRecord<String, byte[]> record : preparedRecords) {
       try {
-        producer.send(record.value(), 0, record.value().length);
+        producer.sendNumbered(
+            numbering.computeSequence(record.offset()),
+            record.leaderEpoch().orElse(SourcePosition.NO_EPOCH),
+            record.value());
       } catch (RequestException | IllegalArgumentException e) {
         // Deleting this record from Kafka deletes the earlier ones too, so the job must have them.
         producer.flush();
@@ -327,37 +289,74 @@ final class PartitionForwarder {
     producer.abort();
   }
 
-  /** Returns the records before {@code endOffset} that may follow the producer's position. */
-  private List<Entry> listUnresolvedEntries(
-      List<ConsumerRecord<String, byte[]>> records, long endOffset) {
-    return records.stream()
-        .filter(record -> record.offset() < endOffset && UnverifiedRecords.isSendable(record))
-        .map(record -> Entry.create(record, producer))
-        .filter(entry -> !storedEntries.contains(entry))
-        .toList();
+  private void moveToOffset(OffsetAndMetadata offset) {
+    nextOffset = offset;
+    if (!pendingPositions.isEmpty() && pendingPositions.getLast().endSequence() == endSequence) {
+      pendingPositions.removeLast();
+    }
+    pendingPositions.add(new PendingPosition(offset, readCount, endSequence));
   }
 
-  private void skipEntries(List<Entry> entries, ResumeToken token) {
-    intents.addEntries(true, entries);
-    reopenProducer(token);
-    continueFromOffset(acknowledgedOffset, /* canRepeat= */ false);
+  private void advancePosition() {
+    ResumeToken token = producer.getResumeToken();
+    PendingPosition passed =
+        new PendingPosition(acknowledged.offset(), acknowledged.recordCount(), 0);
+    while (!pendingPositions.isEmpty()
+        && pendingPositions.element().endSequence() <= token.recordCount()) {
+      passed = pendingPositions.remove();
+    }
+    acknowledged = new SourcePosition(passed.offset(), token, passed.recordCount(), numbering);
   }
 
-  private void endReplay() {
-    replayEndCount = 0;
-    intents.addEntries(false, List.copyOf(unacknowledgedEntries));
+  private void continueFrom(OpenPosition start) {
+    producer = start.producer();
+    acknowledged = start.position();
+    numbering = acknowledged.numbering();
+    nextOffset = acknowledged.offset();
+    readCount = acknowledged.recordCount();
+    endSequence = acknowledged.token().recordCount();
+    replayTarget.startReplay(readCount);
+    loadStoredEntries();
   }
 
-  /** Two jobs' record counts are not comparable, since one may have skipped deleted records. */
-  private static boolean isOfSameJob(ResumeToken first, ResumeToken second) {
-    return first.clusterId() == second.clusterId() && first.jobId() == second.jobId();
+  private void loadStoredEntries() {
+    storedEntries.clear();
+    intents
+        .listEntries(true, nextOffset.offset())
+        .forEach(entry -> storedEntries.add(entry.withoutHash()));
+  }
+
+  private CountedConversion createConversion(boolean hasGap) {
+    return new CountedConversion(
+        acknowledged, producer.createCountedRepeat(), Set.copyOf(storedEntries), hasGap);
+  }
+
+  private CountedConversion scanRecords(
+      PartitionScanner scanner, long firstOffset, long endOffset, boolean isUnverified) {
+    CountedConversion conversion = createConversion(firstOffset > nextOffset.offset());
+    scanner.scanRecords(
+        nextOffset.offset(),
+        endOffset,
+        records -> {
+          records.stream()
+              .filter(record -> record.offset() < endOffset)
+              .forEach(record -> conversion.addRecord(record, isUnverified));
+          return !conversion.isComplete();
+        });
+    return conversion;
+  }
+
+  private void finishConversion(CountedConversion conversion) {
+    intents.setStoredEntries(conversion.listStoredEntries());
+    producer.abort();
+    continueFrom(openPosition(conversion.getPosition()));
   }
 
   private OpenPosition openPosition(SourcePosition position) {
     return new OpenPosition(
-        position.offset(),
-        position.truncatedOffsetCount(),
-        producerFactory.apply(ProducerOptions.DEFAULT.withResumeToken(position.token())));
+        position,
+        producerFactory.apply(
+            ProducerOptions.DEFAULT.withOwnSequences().withResumeToken(position.token())));
   }
 
   /** Returns empty if the job lacks records before {@code position}. */
@@ -374,14 +373,20 @@ final class PartitionForwarder {
 
   /** The job knows more than Kafka if the state topic was lost, or belongs to another name. */
   private OpenPosition openFirstPosition(long firstOffset) {
-    SourcePosition first = bookmark.createStartPosition(firstOffset);
-    OpenPosition start = openPosition(first);
-    if (start.producer().getPreviouslyStoredCount() == 0
+    OpenPosition start = openPosition(bookmark.createStartPosition(firstOffset));
+    boolean hasNumberedRecords = start.producer().getLatestStoredPosition().recordCount() > 0;
+    if (!hasNumberedRecords
+        && start.producer().createCountedRepeat().getRemainingCount() == 0
         && bookmark.getProducerId().equals(stateKey)) {
       return start;
     }
+    // Without a bookmark, records that Kafka has deleted since the job's last one must be noticed.
+    long offset =
+        hasNumberedRecords
+            ? Math.min(firstOffset, start.producer().getLowestStoredSequence())
+            : firstOffset;
     start.producer().abort();
-    return openPosition(bookmark.findPosition().orElse(first));
+    return openPosition(bookmark.findPosition().orElse(bookmark.createStartPosition(offset)));
   }
 
   private OpenPosition openSavedPosition(SourcePosition saved) {
@@ -399,88 +404,13 @@ final class PartitionForwarder {
         "gtflow: the job lacks records before the saved position of "
             + stateKey
             + "; rewinding to offset "
-            + start.offset().offset());
+            + start.position().offset().offset());
     long refusedOffset = refused.offset().offset();
-    if (isOfSameJob(refused.token(), start.producer().getResumeToken())
-        && intents.listEntries(true, refusedOffset).isEmpty()) {
-      refusedPosition = refused.encode();
-    }
     replayTarget.extendTarget(
         refusedOffset,
-        refused.token().recordCount() - intents.listEntries(true, refusedOffset).size());
+        refused.recordCount()
+            - (refused.isCounted() ? intents.listEntries(true, refusedOffset).size() : 0));
     intents.removeIntentsBefore(Long.MAX_VALUE);
     return start;
-  }
-
-  private void continueFromOffset(OffsetAndMetadata offset, boolean canRepeat) {
-    acknowledgedOffset = resolveIntents(offset, canRepeat);
-    nextOffset = acknowledgedOffset;
-    acknowledgedCount = producer.getAcknowledgedCount();
-    long unnamedCount = repeatedEntries.isEmpty() ? producer.getPreviouslyStoredCount() : 0;
-    replayEndCount = unnamedCount == 0 ? 0 : acknowledgedCount + unnamedCount;
-    loadStoredEntries();
-  }
-
-  private void loadStoredEntries() {
-    storedEntries.clear();
-    storedEntries.addAll(intents.listEntries(true, 0));
-  }
-
-  private void reopenProducer(ResumeToken token) {
-    producer.abort();
-    producer = producerFactory.apply(ProducerOptions.DEFAULT.withResumeToken(token));
-  }
-
-  /**
-   * Finds which intended records were stored, and returns the offset from which to read.
-   *
-   * <p>A source without a key routes by the index in the producer's sequence. Skipping stored
-   * records that are no prefix would change the others' indexes, which no later replay could
-   * reproduce. They are therefore repeated, if {@code canRepeat}.
-   */
-  private OffsetAndMetadata resolveIntents(OffsetAndMetadata savedOffset, boolean canRepeat) {
-    List<Entry> entries = intents.listEntries(false, savedOffset.offset());
-    intents.removeUnresolvedIntents();
-    // The result is empty if Kafka has lost intents. The producer then verifies a replay.
-    StoredRecords stored =
-        producer
-            .findStoredRecords(entries.stream().mapToInt(Entry::routingHash).toArray())
-            .orElse(null);
-    if (stored == null || stored.indexes().isEmpty()) {
-      return savedOffset;
-    }
-    int prefixLength = stored.indexes().nextClearBit(0);
-    List<Entry> sentEntries = entries.subList(0, stored.indexes().length());
-    // With a key, records that have one routing hash are stored in order.
-    if (canRepeat
-        && prefixLength < sentEntries.size()
-        && sentEntries.stream()
-            .allMatch(entry -> entry.routingHash() == entries.get(0).routingHash())) {
-      intents.addEntries(false, sentEntries);
-      repeatedEntries.addAll(sentEntries);
-      return savedOffset;
-    }
-    intents.addEntries(true, stored.indexes().stream().mapToObj(entries::get).toList());
-    reopenProducer(stored.token());
-    return prefixLength == 0 ? savedOffset : entries.get(prefixLength - 1).getNextOffset();
-  }
-
-  private ResumeToken removeAcknowledgedEntries() {
-    ResumeToken token = producer.getResumeToken();
-    Entry lastEntry = null;
-    for (; acknowledgedCount < token.recordCount(); acknowledgedCount++) {
-      lastEntry = unacknowledgedEntries.remove();
-    }
-    // If the replay fails, a later CutFinder must know the offsets that were skipped.
-    boolean isSkipUnverified =
-        acknowledgedCount < replayEndCount
-            && refusedPosition != null
-            && nextOffset.offset() > acknowledgedOffset.offset();
-    if (unacknowledgedEntries.isEmpty() && !isSkipUnverified) {
-      acknowledgedOffset = nextOffset;
-    } else if (lastEntry != null) {
-      acknowledgedOffset = lastEntry.getNextOffset();
-    }
-    return token;
   }
 }

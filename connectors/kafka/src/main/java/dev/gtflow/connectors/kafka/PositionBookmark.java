@@ -45,7 +45,8 @@ final class PositionBookmark {
     return new SourcePosition(
         new OffsetAndMetadata(offset),
         new ResumeToken(0, sourceName, producerId, 0, Map.of()),
-        /* truncatedOffsetCount= */ 0);
+        /* recordCount= */ 0,
+        OffsetNumbering.IDENTITY);
   }
 
   void setPosition(String encodedPosition) {

@@ -1,7 +1,6 @@
 package dev.gtflow.connectors.kafka;
 
 import java.util.Map;
-import java.util.function.LongUnaryOperator;
 
 /**
  * The position that a restored job has refused. The replay must find as many records before its
@@ -15,11 +14,26 @@ final class ReplayTarget {
   /** Zero if there is no target. */
   private long recordCount;
 
+  /** How many records the replay has found before {@link #offset}. */
+  private long foundCount;
+
   ReplayTarget(KafkaSession session, String stateKey) {
     key = stateKey + "/replay";
     String[] parts = session.findState(key).orElse("0 0").split(" ", -1);
     offset = Long.parseLong(parts[0]);
     recordCount = Long.parseLong(parts[1]);
+  }
+
+  /** Notes that there are {@code readCount} records up to and including {@code readOffset}. */
+  void recordOffset(long readOffset, long readCount) {
+    if (readOffset < offset) {
+      foundCount = readCount;
+    }
+  }
+
+  /** Starts a replay, which may have passed the target, after {@code readCount} records. */
+  void startReplay(long readCount) {
+    foundCount = readCount;
   }
 
   /** Keeps the later target if a job is restored again during a replay. */
@@ -32,16 +46,13 @@ final class ReplayTarget {
   /**
    * Returns how many records are missing even if each unread offset has one. The target ends when
    * that is positive, or when it has been reached.
-   *
-   * @param recordCounter returns the number of records before an offset up to {@code nextOffset}
    */
-  long detectMissingRecords(long nextOffset, long endOffset, LongUnaryOperator recordCounter) {
+  long detectMissingRecords(long nextOffset, long endOffset) {
     if (recordCount == 0) {
       return 0;
     }
     long unreadCount = Math.max(0, Math.min(offset, endOffset) - nextOffset);
-    long missingCount =
-        recordCount - recordCounter.applyAsLong(Math.min(offset, nextOffset)) - unreadCount;
+    long missingCount = recordCount - foundCount - unreadCount;
     if (missingCount > 0 || unreadCount == 0) {
       setTarget(0, 0);
     }

@@ -1,6 +1,5 @@
 package dev.gtflow.connectors.kafka;
 
-import dev.gtflow.client.Producer;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.protocol.wire.WireWriter;
@@ -11,8 +10,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
 /**
- * Names Kafka records before they are sent. After a crash it tells which of them the job has, even
- * if Kafka has since compacted or deleted some.
+ * Kafka records that a connector named before it sent them, until positions had format version 3.
+ * The stored ones among them are kept until the position has passed them.
  *
  * @param isStored whether a later instance has found that the job has these records
  * @param text the encoded form
@@ -22,9 +21,13 @@ record SendIntent(boolean isStored, List<Entry> entries, String text) {
   static final int MAX_ENTRY_COUNT = 40_000;
 
   record Entry(long offset, int leaderEpoch, int routingHash) {
-    static Entry create(ConsumerRecord<String, byte[]> record, Producer producer) {
-      int leaderEpoch = record.leaderEpoch().orElse(SourcePosition.NO_EPOCH);
-      return new Entry(record.offset(), leaderEpoch, producer.computeRoutingHash(record.value()));
+    /** Creates an entry without a hash, which only an unresolved intent needs. */
+    static Entry create(ConsumerRecord<String, byte[]> record) {
+      return new Entry(record.offset(), record.leaderEpoch().orElse(SourcePosition.NO_EPOCH), 0);
+    }
+
+    Entry withoutHash() {
+      return new Entry(offset, leaderEpoch, 0);
     }
 
     OffsetAndMetadata getNextOffset() {

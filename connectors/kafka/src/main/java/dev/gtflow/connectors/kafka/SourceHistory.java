@@ -87,7 +87,7 @@ final class SourceHistory {
     for (SavedPosition saved : positions.isEmpty() ? listPositions(state) : positions) {
       ResumeToken token = saved.token();
       if (!token.sourceName().equals(sourceName)
-          || (token.recordCount() > 0 && !isRelated(saved, state))) {
+          || (token.hasRecords() && !isRelated(saved, state))) {
         throw new ConnectorException(
             "connector \"%s\" has a position in another job, source or cluster (source \"%s\" of job %d); choose a new --name"
                 .formatted(connectorName, token.sourceName(), token.jobId()));

@@ -2,21 +2,26 @@ package dev.gtflow.connectors.kafka;
 
 import dev.gtflow.client.ResumeToken;
 import dev.gtflow.protocol.wire.FormatVersions;
+import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
 /**
- * The Kafka offset at which the records after {@code token} start. Its leader epoch is that of the
- * preceding record, by which the consumer detects a truncated log.
+ * A Kafka offset before which the job has all records. Its leader epoch is that of the preceding
+ * record, by which the consumer detects a truncated log.
  *
- * @param truncatedOffsetCount how many offsets all accepted truncations have removed. {@code token}
- *     may count a record for each
+ * @param token covers at least those records
+ * @param recordCount how many they are; a restored job's replay must find as many
  */
-record SourcePosition(OffsetAndMetadata offset, ResumeToken token, long truncatedOffsetCount) {
+record SourcePosition(
+    OffsetAndMetadata offset, ResumeToken token, long recordCount, OffsetNumbering numbering) {
   static final int NO_EPOCH = -1;
 
-  /** Also the version of each {@link SendIntent}. Version 1 has only an offset and a token. */
-  private static final int FORMAT_VERSION = 2;
+  /**
+   * Version 1 has only an offset and a token, and version 2 adds the leader epoch. Their tokens
+   * count records instead of numbering them by offset.
+   */
+  private static final int FORMAT_VERSION = 3;
 
   static OffsetAndMetadata createOffset(long offset, int leaderEpoch) {
     return new OffsetAndMetadata(
@@ -24,26 +29,38 @@ record SourcePosition(OffsetAndMetadata offset, ResumeToken token, long truncate
   }
 
   static SourcePosition decode(String text) {
-    String[] parts = text.split(" ", -1);
-    int leaderEpoch = NO_EPOCH;
-    if (parts.length > 2) {
-      FormatVersions.requireVersion("the position", Long.parseLong(parts[2]), FORMAT_VERSION);
-      leaderEpoch = Integer.parseInt(parts[3]);
-    }
-    return new SourcePosition(
-        createOffset(Long.parseLong(parts[0]), leaderEpoch),
-        ResumeToken.decode(parts[1]),
-        parts.length > 4 ? Long.parseLong(parts[4]) : 0);
+    List<String> parts = List.of(text.split(" ", -1));
+    long version = parts.size() > 2 ? Long.parseLong(parts.get(2)) : 1;
+    FormatVersions.requireVersion("the position", version, 1, FORMAT_VERSION);
+    OffsetAndMetadata offset =
+        createOffset(
+            Long.parseLong(parts.get(0)), version > 1 ? Integer.parseInt(parts.get(3)) : NO_EPOCH);
+    ResumeToken token = ResumeToken.decode(parts.get(1));
+    return version < FORMAT_VERSION
+        ? new SourcePosition(offset, token, token.recordCount(), OffsetNumbering.IDENTITY)
+        : new SourcePosition(
+            offset,
+            token,
+            Long.parseLong(parts.get(4)),
+            OffsetNumbering.decode(parts.subList(5, parts.size())));
+  }
+
+  /**
+   * Returns whether {@link #recordCount} is the token's, and so includes stored {@link
+   * SendIntent}s.
+   */
+  boolean isCounted() {
+    return token.coverage().isEmpty() && token.recordCount() > 0;
   }
 
   String encode() {
-    // Earlier releases ignore the fifth field.
-    return "%s %s %s %s"
-            .formatted(
-                offset.offset(),
-                token.encode(),
-                FORMAT_VERSION,
-                offset.leaderEpoch().orElse(NO_EPOCH))
-        + (truncatedOffsetCount == 0 ? "" : " " + truncatedOffsetCount);
+    return "%s %s %s %s %s%s"
+        .formatted(
+            offset.offset(),
+            token.encode(),
+            FORMAT_VERSION,
+            offset.leaderEpoch().orElse(NO_EPOCH),
+            recordCount,
+            numbering.encode());
   }
 }

@@ -190,12 +190,12 @@ class KafkaLivenessTest extends KafkaTestBase {
   }
 
   @Test
-  void checkOfAReplayWaitsForNoAcknowledgment() throws Exception {
+  void positionAfterAReplayWaitsForNoAcknowledgment() throws Exception {
     prepareRecordForStoppedJob(
         "replay",
         forwarder -> {
           forwarder.sendPreparedRecords();
-          forwarder.verifyReplay(2);
+          forwarder.collectState(new HashMap<>());
           assertThat(forwarder.countPendingRecords()).isPositive();
         },
         "stored");
@@ -247,12 +247,8 @@ class KafkaLivenessTest extends KafkaTestBase {
     sendValues(name, 0, storedLines);
     sendValues(name, 0, "pending");
     try (GtflowClient client = cluster.connectClient();
-        Producer producer =
-            client.openProducer(
-                name,
-                "lines",
-                ProducerOptions.DEFAULT.withProducerId(name + "/" + topicId + "/0"))) {
-      List.of(storedLines).forEach(producer::sendLine);
+        Producer producer = openProducer(client, name, name + "/" + topicId + "/0")) {
+      storeValues(producer, 0, storedLines);
     }
     assertTimeoutPreemptively(
         ChildProcess.TIMEOUT,

@@ -6,21 +6,20 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.Producer;
-import dev.gtflow.client.ProducerOptions;
-import dev.gtflow.client.ResumeToken;
+import dev.gtflow.client.producer.RecordBuffer;
 import dev.gtflow.connectors.ChildProcess;
-import dev.gtflow.testsupport.KnownIssue;
+import dev.gtflow.protocol.range.RangeLookup;
+import dev.gtflow.protocol.range.RangeMap;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import java.util.function.UnaryOperator;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -217,13 +216,9 @@ class KafkaRestoreTest extends KafkaTestBase {
     String producerId = "legacy/" + createTopic("legacy", 1) + "/0";
     sendValues("legacy", 0, "a", "b", "c");
     try (GtflowClient client = cluster.connectClient();
-        Producer producer =
-            client.openProducer(
-                "legacy", "lines", ProducerOptions.DEFAULT.withProducerId(producerId))) {
-      producer.sendLine("a");
-      producer.sendLine("b");
-      producer.flush();
-      commitState("legacy", producerId, "2 " + producer.getResumeToken().encode());
+        Producer producer = openProducer(client, "legacy", producerId)) {
+      storeValues(producer, 0, "a", "b");
+      commitState("legacy", producerId, formatPosition(2, producer));
     }
     cloneJob("legacy", "legacy2", "legacy3");
 
@@ -240,7 +235,7 @@ class KafkaRestoreTest extends KafkaTestBase {
   @CsvSource({"true, 10", "true, 30", "false, 10"})
   void rewindFindsTheCutAmongExpiredRecords(boolean hasKey, int firstOffset) throws Exception {
     String name = "retention" + hasKey + firstOffset;
-    cloneJobAtOffset20(name, hasKey, /* truncatedCount= */ 0);
+    cloneJobAtOffset20(name, hasKey);
     deleteRecords(name, 0, firstOffset);
 
     runSource(name + "-clone", name, "--skip-deleted", 0);
@@ -248,57 +243,30 @@ class KafkaRestoreTest extends KafkaTestBase {
     assertCopiedOffsets(name + "-clone", offset -> offset < 20 || offset >= firstOffset);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 4})
-  void rewindDoesNotCountBackOverAGap(int truncatedCount) throws Exception {
-    String name = "gap" + truncatedCount;
-    cloneJobAtOffset20(name, /* hasKey= */ true, truncatedCount);
-    if (truncatedCount == 0) {
-      compactValues(name, "w30", "w31", "w32", "w33");
-    }
-    deleteRecords(name, 0, 10);
+  @Test
+  void rewindFindsTheCutBeforeAGap() throws Exception {
+    cloneJobAtOffset20("gap", /* hasKey= */ true);
+    compactValues("gap", "w30", "w31", "w32", "w33");
+    deleteRecords("gap", 0, 10);
 
-    assertThat(runSource(name + "-clone", name, "--skip-deleted", 1)).contains("--skip-unverified");
+    runSource("gap-clone", "gap", "--skip-deleted", 0);
 
-    assertCopiedOffsets(name + "-clone", offset -> offset < 20);
-    if (truncatedCount == 0) {
-      // The failed run must not prevent the count once the gap has been deleted.
-      deleteRecords(name, 0, 36);
-      runSource(name + "-clone", name, "--skip-deleted", 0);
-      assertCopiedOffsets(name + "-clone", offset -> offset < 20 || offset >= 36);
-    }
+    assertCopiedOffsets("gap-clone", offset -> offset < 30 || offset > 33);
   }
 
   @Test
   void rewindDoesNotTakeATruncatedRecordForAnExpiredOne() throws Exception {
-    cloneJobBeforeTruncation("hidden", UnaryOperator.identity());
+    cloneJobBeforeTruncation("hidden");
 
-    assertThat(runSource("hidden-clone", "hidden", "--skip-deleted", 1))
-        .contains("--skip-unverified");
+    runSource("hidden-clone", "hidden", "--skip-deleted", 0);
 
-    assertCopiedOffsets("hidden-clone", offset -> offset == 0 || offset == 2);
-  }
-
-  @Test
-  @KnownIssue(
-      title = "kafka-source cannot find a backup's cut among deleted records",
-      failurePattern = "Found duplicate")
-  void rewindRepeatsNoRecordAfterATruncationThatThePreviousReleaseAccepted() throws Exception {
-    // That release does not write the last field, the count of truncated offsets.
-    cloneJobBeforeTruncation(
-        "uncounted", position -> position.substring(0, position.lastIndexOf(' ')));
-
-    runSource("uncounted-clone", "uncounted", "--skip-deleted", 0);
-
-    cluster.executeCommand("flush", "uncounted-clone");
-    assertThat(readSink("uncounted-clone", "copies")).doesNotHaveDuplicates();
+    assertCopiedOffsets("hidden-clone", offset -> offset == 0 || offset == 2 || offset == 3);
   }
 
   /**
    * Gives the clone offsets 0 and 2, accepts a truncation at 3, and deletes the offsets below 2.
    */
-  private static void cloneJobBeforeTruncation(String name, UnaryOperator<String> positionEditor)
-      throws Exception {
+  private static void cloneJobBeforeTruncation(String name) throws Exception {
     deployLineJob(name, /* hasKey= */ false);
     Uuid topicId = createTopic(name, 1);
     sendValues(name, 0, "w0");
@@ -317,11 +285,12 @@ class KafkaRestoreTest extends KafkaTestBase {
           forwardValue(forwarder, 3, "truncated");
           forwarder.collectState(state);
           assertThat(forwarder.tryMoveToOffset(new OffsetAndMetadata(3))).isTrue();
+          forwarder.collectState(state);
           forwardValue(forwarder, 3, "w3");
           forwarder.collectState(state);
         });
     String stateKey = name + "/" + topicId + "/0";
-    commitState(name, stateKey, positionEditor.apply(requireNonNull(state.get(stateKey))));
+    commitState(name, stateKey, requireNonNull(state.get(stateKey)));
     sendValues(name, 0, "w1", "w2", "w3");
     deleteRecords(name, 0, 2);
   }
@@ -330,7 +299,7 @@ class KafkaRestoreTest extends KafkaTestBase {
   @ValueSource(booleans = {true, false})
   void rewindFindsTheCutAfterCompactedRecords(boolean hasKey) throws Exception {
     String name = "checksum" + hasKey;
-    cloneJobAtOffset20(name, hasKey, /* truncatedCount= */ 0);
+    cloneJobAtOffset20(name, hasKey);
     compactValues(name, "w5", "w19");
 
     runSource(name + "-clone", name, "--skip-deleted", 0);
@@ -339,84 +308,8 @@ class KafkaRestoreTest extends KafkaTestBase {
   }
 
   @Test
-  void skipUnverifiedDoesNotWaitForAnOpenTransaction() throws Exception {
-    deployLineJob("pending", /* hasKey= */ true);
-    String producerId = "pending/" + createTopic("pending", 1) + "/0";
-    try (GtflowClient client = cluster.connectClient();
-        Producer producer =
-            client.openProducer(
-                "pending", "lines", ProducerOptions.DEFAULT.withProducerId(producerId))) {
-      Stream.of(listWords(0)).forEach(producer::sendLine);
-    }
-    // The scan finds no record for the job's other partition, so it reaches the transaction.
-    sendValues("pending", 0, Collections.nCopies(50, "same").toArray(String[]::new));
-    Map<String, Object> producerConfig = new HashMap<>(config);
-    producerConfig.putAll(Map.of("transactional.id", "pending", "transaction.timeout.ms", 900_000));
-    try (KafkaProducer<String, String> producer =
-        new KafkaProducer<>(producerConfig, new StringSerializer(), new StringSerializer())) {
-      producer.initTransactions();
-      producer.beginTransaction();
-      producer.send(new ProducerRecord<>("pending", "uncommitted")).get();
-
-      try (ChildProcess connector =
-          startConnector(
-              "kafka-source pending lines --name=pending --topic=pending --skip-unverified")) {
-        connector.waitUntil(() -> readSink("pending", "copies").contains("\"same\""));
-      }
-    }
-  }
-
-  @Test
-  void skipUnverifiedSendsNoRecordTwice() throws Exception {
-    storeRecordsWithoutOffsets("unverified");
-
-    assertThat(runSource("unverified", "unverified", "--skip-deleted", 1))
-        .contains("--skip-unverified");
-    assertThat(runSource("unverified", "unverified", "--skip-deleted --skip-unverified", 0))
-        .contains("skipping 3 records");
-    sendValues("unverified", 0, "f");
-    runSource("unverified", "unverified", "", 0);
-
-    assertEachWordOnce("unverified", "a", "b", "c", "e", "f");
-  }
-
-  @Test
-  void scanKeepsOnlyTheRecordsThatTheJobMayHave() throws Exception {
-    deployLineJob("scan", /* hasKey= */ true);
-    ProducerOptions options = ProducerOptions.DEFAULT.withProducerId("scan");
-    try (GtflowClient client = cluster.connectClient()) {
-      try (Producer producer = client.openProducer("scan", "lines", options)) {
-        Stream.of(listWords(0)).forEach(producer::sendLine);
-      }
-      Producer producer = client.openProducer("scan", "lines", options);
-      UnverifiedRecords records = new UnverifiedRecords(producer);
-      List<SendIntent.Entry> entriesOfOneKey =
-          IntStream.range(0, 1000).mapToObj(offset -> new SendIntent.Entry(offset, 0, 0)).toList();
-
-      assertThat(records.addEntries(entriesOfOneKey)).as("needs further records").isTrue();
-      assertThat(records.getCandidates()).hasSizeBetween(1, listWords(0).length - 1);
-      producer.abort();
-    }
-  }
-
-  @Test
-  void skipUnverifiedOmitsNoRecordThatIsWrittenLater() throws Exception {
-    storeRecordsWithoutOffsets("emptied");
-    deleteRecords("emptied", 0, 5);
-
-    runSource("emptied", "emptied", "--skip-deleted --skip-unverified", 0);
-    sendValues("emptied", 0, "f");
-    runSource("emptied", "emptied", "", 0);
-
-    assertEachWordOnce("emptied", "a", "b", "c", "f");
-  }
-
-  @Test
-  @KnownIssue(
-      title = "kafka-source cannot find a backup's cut among deleted records",
-      failurePattern = "Kafka no longer has")
   void skipDeletedSendsEveryRemainingRecordThatTheJobLacks() throws Exception {
-    storeRecordsWithoutOffsets("inexact");
+    storeUnsavedRecords("inexact");
 
     runSource("inexact", "inexact", "--skip-deleted", 0);
 
@@ -424,17 +317,11 @@ class KafkaRestoreTest extends KafkaTestBase {
   }
 
   @Test
-  void restartKeepsUnkeyedRecordsInTheOrderOfAReplay() throws Exception {
-    String producerId = storeRecordAfterGap("unordered");
+  void restartSendsTheUnkeyedRecordsBeforeAStoredOne() throws Exception {
+    storeRecordAfterGap("unordered");
 
     runSource("unordered", "unordered", "", 0);
 
-    try (GtflowClient client = cluster.connectClient();
-        Producer replay =
-            client.openProducer(
-                "unordered", "lines", ProducerOptions.DEFAULT.withProducerId(producerId))) {
-      Stream.of(listWords(0)).forEach(replay::sendLine);
-    }
     assertEachWordOnce("unordered", listWords(0));
   }
 
@@ -450,49 +337,39 @@ class KafkaRestoreTest extends KafkaTestBase {
 
   /**
    * Creates a job and a topic as after a crash: only one record is stored, which is not the first.
-   * Returns the producer id.
    */
-  private static String storeRecordAfterGap(String name) throws Exception {
+  private static void storeRecordAfterGap(String name) throws Exception {
     deployJob(name);
     Uuid topicId = createTopic(name, 1);
     String producerId = name + "/" + topicId + "/0";
     String[] words = listWords(0);
     sendValues(name, 0, words);
     prepareFirstRecords(name, name, topicId, 0, words.length, forwarder -> {});
-    ProducerOptions options = ProducerOptions.DEFAULT.withProducerId(producerId);
-    deployJob(name + "-probe");
+    RangeLookup ranges = new RangeLookup(RangeMap.createEqual(2));
+    IntUnaryOperator partitionOfOffset =
+        offset ->
+            ranges.selectPartition(RecordBuffer.computeUnkeyedHash(offset, producerId.hashCode()));
+    int storedOffset =
+        IntStream.range(0, words.length)
+            .filter(
+                offset -> partitionOfOffset.applyAsInt(offset) != partitionOfOffset.applyAsInt(0))
+            .findFirst()
+            .orElseThrow();
     try (GtflowClient client = cluster.connectClient();
-        Producer probe = client.openProducer(name + "-probe", "lines", options)) {
-      while (probe.getResumeToken().positions().size() < 2) {
-        probe.sendLine("");
-        probe.flush();
-      }
-      int storedIndex = (int) probe.getAcknowledgedCount() - 1;
-      ResumeToken start;
-      try (Producer producer = client.openProducer(name, "lines", options)) {
-        start = producer.getResumeToken();
-      }
-      ResumeToken token =
-          new ResumeToken(
-              start.clusterId(), start.jobId(), "lines", producerId, storedIndex, Map.of());
-      try (Producer producer = client.openProducer(name, "lines", options.withResumeToken(token))) {
-        producer.sendLine(words[storedIndex]);
-      }
+        Producer producer = openProducer(client, name, producerId)) {
+      storeValues(producer, storedOffset, words[storedOffset]);
     }
-    return producerId;
   }
 
   /** As after a restore, the job has "a" to "c" after the saved position. Kafka has "b" to "e". */
-  private static void storeRecordsWithoutOffsets(String name) throws Exception {
+  private static void storeUnsavedRecords(String name) throws Exception {
     deployJob(name);
     String producerId = name + "/" + createTopic(name, 1) + "/0";
     sendValues(name, 0, "a", "b", "c", "d", "e");
     try (GtflowClient client = cluster.connectClient();
-        Producer producer =
-            client.openProducer(
-                name, "lines", ProducerOptions.DEFAULT.withProducerId(producerId))) {
-      commitState(name, producerId, "0 " + producer.getResumeToken().encode());
-      Stream.of("a", "b", "c").forEach(producer::sendLine);
+        Producer producer = openProducer(client, name, producerId)) {
+      commitState(name, producerId, formatPosition(0, producer));
+      storeValues(producer, 0, "a", "b", "c");
     }
     deleteRecords(name, 0, 1);
   }
@@ -500,29 +377,19 @@ class KafkaRestoreTest extends KafkaTestBase {
   /**
    * Creates a topic with 50 words, and the job NAME-clone with 20 of them and a bookmark at offset
    * 0. The saved position is at offset 40.
-   *
-   * @param truncatedCount how many further records the original job got after the cut
    */
-  private static void cloneJobAtOffset20(String name, boolean hasKey, int truncatedCount)
-      throws Exception {
+  private static void cloneJobAtOffset20(String name, boolean hasKey) throws Exception {
     deployLineJob(name, hasKey);
     String producerId = name + "/" + createTopic(name, 1) + "/0";
     String[] words = listWords(0);
     sendKeyedValues(name, words);
     try (GtflowClient client = cluster.connectClient();
-        Producer producer =
-            client.openProducer(
-                name, "lines", ProducerOptions.DEFAULT.withProducerId(producerId))) {
-      client
-          .saveBookmark(name, "lines", producerId, "0 " + producer.getResumeToken().encode())
-          .join();
-      Stream.of(words).limit(20).forEach(producer::sendLine);
-      producer.flush();
+        Producer producer = openProducer(client, name, producerId)) {
+      client.saveBookmark(name, "lines", producerId, formatPosition(0, producer)).join();
+      storeValues(producer, 0, Arrays.copyOf(words, 20));
       cloneJob(name, name + "-clone");
-      IntStream.range(0, truncatedCount).forEach(index -> producer.sendLine("truncated" + index));
-      Stream.of(words).limit(40).skip(20).forEach(producer::sendLine);
-      producer.flush();
-      commitState(name, producerId, "40 " + producer.getResumeToken().encode());
+      storeValues(producer, 20, Arrays.copyOfRange(words, 20, 40));
+      commitState(name, producerId, formatPosition(40, producer));
     }
   }
 

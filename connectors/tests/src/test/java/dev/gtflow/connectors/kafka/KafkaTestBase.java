@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.gtflow.client.GtflowClient;
+import dev.gtflow.client.Producer;
+import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkReader;
 import dev.gtflow.connectors.ChildProcess;
@@ -28,6 +30,7 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
@@ -78,7 +81,10 @@ abstract class KafkaTestBase {
         });
   }
 
-  /** Saves the intents of a partition's first records, and then runs {@code action}. */
+  /**
+   * Prepares a partition's first records, saves the position before them, and then runs {@code
+   * action}.
+   */
   static void prepareFirstRecords(
       String jobName,
       String topic,
@@ -114,6 +120,31 @@ abstract class KafkaTestBase {
           };
       new KafkaInstance().runSession(options, topic, body);
     }
+  }
+
+  /** Opens the producer of a Kafka partition, as the connector does. */
+  static Producer openProducer(GtflowClient client, String jobName, String producerId) {
+    return client.openProducer(
+        jobName, "lines", ProducerOptions.DEFAULT.withProducerId(producerId).withOwnSequences());
+  }
+
+  /**
+   * Stores {@code values} as the records from {@code firstOffset} on, in the first leader epoch.
+   */
+  static void storeValues(Producer producer, int firstOffset, String... values) {
+    for (int index = 0; index < values.length; index++) {
+      producer.sendNumbered(firstOffset + index, 0, values[index].getBytes(StandardCharsets.UTF_8));
+    }
+    producer.flush();
+  }
+
+  static String formatPosition(long offset, Producer producer) {
+    return new SourcePosition(
+            new OffsetAndMetadata(offset),
+            producer.getResumeToken(),
+            offset,
+            OffsetNumbering.IDENTITY)
+        .encode();
   }
 
   static void commitState(String topic, String key, String value) throws IOException {

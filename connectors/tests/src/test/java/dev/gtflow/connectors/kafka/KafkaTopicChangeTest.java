@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.Producer;
-import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.connectors.ChildProcess;
 import dev.gtflow.testsupport.KnownIssue;
 import java.io.IOException;
@@ -22,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -340,8 +340,12 @@ class KafkaTopicChangeTest extends KafkaTestBase {
     sendValues("expiring", 2, "ex1");
     startConnector(source).awaitExit(0);
     sendValues("expiring", 0, "exlost", "ex2");
-    sendValues("expiring", 1, "ex3", "ex4");
-    crashAfterSending("expiring", topicId, 1, "ex3", "ex4");
+    // The empty lines reach every range, which shows that none lacks the deleted record.
+    String[] values =
+        Stream.concat(Stream.of("ex3", "ex4"), Stream.generate(() -> "").limit(46))
+            .toArray(String[]::new);
+    sendValues("expiring", 1, values);
+    crashAfterSending("expiring", topicId, 1, values);
     deleteRecords("expiring", 0, 2);
     deleteRecords("expiring", 1, 1);
 
@@ -360,35 +364,28 @@ class KafkaTopicChangeTest extends KafkaTestBase {
   void sourceWithoutItsStateNeverTakesNewRecordsForStoredOnes() throws Exception {
     Uuid topicId = createTopic("stateless", 1);
     try (GtflowClient client = cluster.connectClient();
-        Producer producer =
-            client.openProducer(
-                "words",
-                "lines",
-                ProducerOptions.DEFAULT.withProducerId("stateless/" + topicId + "/0"))) {
-      producer.sendLine("sl0");
+        Producer producer = openProducer(client, "words", "stateless/" + topicId + "/0")) {
+      storeValues(producer, 0, "sl0");
     }
     sendValues("stateless", 0, "sl0", "sl1", "sl2");
     deleteRecords("stateless", 0, 1);
-    for (int runIndex = 0; runIndex < 2; runIndex++) {
-      assertThat(
-              startConnector(
-                      "kafka-source words lines --name=stateless --topic=stateless --until-end")
-                  .awaitExit(1))
-          .contains("records after the saved position that Kafka no longer has");
-    }
+    assertThat(runSource("words", "stateless", "", 1)).contains("--skip-deleted");
+    runSource("words", "stateless", "--skip-deleted", 0);
+
+    cluster.flushJob();
+    assertThat(readCounts("sl")).isEqualTo(formatCounts("sl0", "sl1", "sl2"));
   }
 
   @Test
   void followingSourceWithoutItsStateStopsAtTheEndOfAShortReplay() throws Exception {
-    ProducerOptions options =
-        ProducerOptions.DEFAULT.withProducerId("short/" + createTopic("short", 1) + "/0");
+    String producerId = "short/" + createTopic("short", 1) + "/0";
     try (GtflowClient client = cluster.connectClient();
-        Producer producer = client.openProducer("words", "lines", options)) {
-      producer.sendLine("sh0");
+        Producer producer = openProducer(client, "words", producerId)) {
+      storeValues(producer, 0, "sh0");
     }
 
     assertThat(startConnector("kafka-source words lines --name=short --topic=short").awaitExit(1))
-        .contains("records after the saved position that Kafka no longer has");
+        .contains("truncated short-0 at offset 0");
   }
 
   @Test
@@ -433,6 +430,27 @@ class KafkaTopicChangeTest extends KafkaTestBase {
     runSource("words", "gap", "", 0);
     cluster.flushJob();
     assertThat(readCounts("ga")).isEqualTo(formatCounts("ga0", "ga1"));
+  }
+
+  @Test
+  void sourceSendsTheRecordsThatReuseTheOffsetsOfUnsavedOnes() throws Exception {
+    String producerId = "shifted/" + createTopic("shifted", 1) + "/0";
+    sendValues("shifted", 0, "ru0", "ru1");
+    try (GtflowClient client = cluster.connectClient();
+        Producer producer = openProducer(client, "words", producerId)) {
+      commitState("shifted", producerId, formatPosition(0, producer));
+      storeValues(producer, 0, "ru0", "ru1", "ru2", "ru3");
+    }
+
+    assertThat(runSource("words", "shifted", "", 1)).contains("truncated shifted-0 at offset 2");
+    runSource("words", "shifted", "--accept-truncation", 0);
+    sendValues("shifted", 0, "ru4");
+    // Only the job's bookmark still has the numbering.
+    deleteTopic("gtflow-connector-shifted");
+    runSource("words", "shifted", "", 0);
+
+    cluster.flushJob();
+    assertThat(readCounts("ru")).isEqualTo(formatCounts("ru0", "ru1", "ru2", "ru3", "ru4"));
   }
 
   @Test
