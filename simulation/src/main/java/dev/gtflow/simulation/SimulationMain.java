@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
@@ -24,6 +25,7 @@ public final class SimulationMain {
   private static final String LOG_PROPERTY_PREFIX = "org.slf4j.simpleLogger.";
 
   private static final int MAX_FAILURE_COUNT = 20;
+  private static final int REPORTED_FRAME_COUNT = 8;
 
   /** In an unfiltered batch of this size, every feature is expected about ten times or more. */
   private static final int MIN_COVERING_SEED_COUNT = 1000;
@@ -84,10 +86,7 @@ public final class SimulationMain {
                         }
                       } catch (AssertionError | RuntimeException e) {
                         failureCount.incrementAndGet();
-                        String description =
-                            e instanceof Violation ? String.valueOf(e.getMessage()) : e.toString();
-                        System.out.println(
-                            "seed " + seed + ": " + description.lines().findFirst().orElseThrow());
+                        System.out.println("seed " + seed + ": " + describeFailure(e));
                       }
                     }));
     executor.shutdown();
@@ -96,6 +95,20 @@ public final class SimulationMain {
         seedCount >= MIN_COVERING_SEED_COUNT && filter.equals(RunPlan.Filter.NONE);
     return results.size() == seedCount
         && (!mustCoverAll || countFeatures(results).listUnreached().isEmpty());
+  }
+
+  /** Names where an exception began, since a race between threads would not replay. */
+  private static String describeFailure(Throwable failure) {
+    if (failure instanceof Violation) {
+      return String.valueOf(failure.getMessage()).lines().findFirst().orElseThrow();
+    }
+    Throwable origin =
+        Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+            .reduce((effect, cause) -> cause)
+            .orElseThrow();
+    return failure.toString().lines().findFirst().orElseThrow()
+        + " at "
+        + Stream.of(origin.getStackTrace()).limit(REPORTED_FRAME_COUNT).toList();
   }
 
   private static FeatureCounts countFeatures(Collection<SeedRun.Result> results) {

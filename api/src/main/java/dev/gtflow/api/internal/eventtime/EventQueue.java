@@ -28,8 +28,11 @@ final class EventQueue<T> {
     FIRST_UNSORTED_MILLIS
   }
 
-  private enum HeapField {
-    SIZE
+  /** Deployed graphs have the simple name of each state's enum, so that name cannot change. */
+  private interface Heap {
+    enum Field {
+      SIZE
+    }
   }
 
   /** Bounds the events that one step takes from a list. */
@@ -82,14 +85,14 @@ final class EventQueue<T> {
   /** Format level 2 kept some events in a binary heap, by their index. It is only emptied. */
   private final MapState<Long, Event<T>> heap;
 
-  private final RowState<HeapField> heapRow;
+  private final RowState<Heap.Field> heapRow;
 
   EventQueue(KeyedContext<?> context, String name, Codec<T> codec) {
     this.codec = codec;
     row = context.getRowState(name + "-bounds", Field.class);
     sorted = context.getListState(name, new EventCodec<>(codec));
     unsorted = context.getListState(name + "-unsorted", new EventCodec<>(codec));
-    heapRow = context.getRowState(name + "-heap-size", HeapField.class);
+    heapRow = context.getRowState(name + "-heap-size", Heap.Field.class);
     heap = context.getMapState(name + "-heap", Codecs.LONG, new EventCodec<>(codec));
     runs =
         new SortedRuns<>(
@@ -109,7 +112,7 @@ final class EventQueue<T> {
    * #trySortStep}, since it converts the state of format level 2.
    */
   long getFirstTimeMillis() {
-    if (heapRow.get(HeapField.SIZE) > 0) {
+    if (heapRow.get(Heap.Field.SIZE) > 0) {
       convertHeap();
     }
     return Math.min(getFirstUnsortedMillis(), getFirstSortedMillis());
@@ -166,7 +169,7 @@ final class EventQueue<T> {
   }
 
   long countExposedEvents() {
-    return sorted.size() + unsorted.size() + heapRow.get(HeapField.SIZE);
+    return sorted.size() + unsorted.size() + heapRow.get(Heap.Field.SIZE);
   }
 
   Event<T> removeFirst() {
@@ -185,7 +188,7 @@ final class EventQueue<T> {
   }
 
   private void convertHeap() {
-    for (long index = heapRow.get(HeapField.SIZE) - 1; index >= 0; index--) {
+    for (long index = heapRow.get(Heap.Field.SIZE) - 1; index >= 0; index--) {
       appendUnsorted(requireNonNull(heap.get(index)));
     }
     heap.clear();
