@@ -9,6 +9,7 @@ import dev.gtflow.protocol.cluster.SegmentList;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.env.Network;
+import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.SimulatedProcess;
@@ -108,6 +109,24 @@ class LogTest {
     cluster.simulator.runFor(Duration.ofSeconds(3));
 
     assertThat(log.getDurableIndex()).isEqualTo(4);
+  }
+
+  @Test
+  void waitsForTheControllerBeforeReplacingDozensOfSilentMembers() {
+    cluster = TestCluster.startCluster(1, 200, TestCluster.SMALL_FILES);
+    Log log = openLog(0);
+    appendEntries(log, 20);
+    Counter segmentCounter =
+        getServer(0).getMetrics().counter("gtflow_log_segments_started_total", "");
+
+    cluster.servers.subList(1, 41).forEach(server -> server.getProcess().pause());
+    CompletableFuture<Void> durable = log.append(Bytes.encodeUtf8("entry"));
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+    assertThat(segmentCounter.get()).isEqualTo(1);
+
+    // The members may be unreachable from this owner only.
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+    assertThat(durable).isDone();
   }
 
   @Test

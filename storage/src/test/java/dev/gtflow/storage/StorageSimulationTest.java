@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 class StorageSimulationTest {
   @Test
   void keepsReleasedEntriesAndResumesUnderRandomFaults() {
-    LongStream.range(0, Long.getLong("gtflow.seedCount", 1000))
+    long firstSeed = Long.getLong("gtflow.firstSeed", 0);
+    LongStream.range(firstSeed, firstSeed + Long.getLong("gtflow.seedCount", 1000))
         .parallel()
         .forEach(StorageSimulation::runSeed);
   }

@@ -25,6 +25,7 @@ final class MarksPoll {
   private final Runnable onUpdate;
   private final Runnable onFenced;
   private final Map<Integer, MarksReply> replies = new TreeMap<>();
+  private final BitSet confirmedMask = new BitSet();
   private final long startNanos;
   private long retryNanos;
   private long silenceNanos;
@@ -50,7 +51,10 @@ final class MarksPoll {
     this.onFenced = onFenced;
     request = new UpdateMarks(segment.id(), marks, maxTailBytes);
     startNanos = context.loop().nowNanos();
-    retryNanos = MIN_RETRY_NANOS;
+    retryNanos =
+        Math.max(
+            Math.max(MIN_RETRY_NANOS, context.messenger().getRerouteNanos()),
+            Math.min(2 * context.selector().getSustainedCommitNanos(), MAX_RETRY_NANOS));
     sendRequests();
   }
 
@@ -83,12 +87,6 @@ final class MarksPoll {
 
   /** Returns the state of the poll. Only the incarnations that the segment names can confirm. */
   QuorumDelay getDelay() {
-    BitSet confirmedMask = new BitSet();
-    for (Map.Entry<Integer, MarksReply> reply : replies.entrySet()) {
-      if (reply.getValue().sender().server().equals(segment.members().get(reply.getKey()))) {
-        confirmedMask.set(reply.getKey());
-      }
-    }
     return new QuorumDelay(
         segment, confirmedMask, new BitSet(), context.loop().nowNanos() - startNanos, silenceNanos);
   }
@@ -132,6 +130,8 @@ final class MarksPoll {
     if (reply.marks().epoch() > request.marks().epoch()) {
       onFenced.run();
     } else if (replies.putIfAbsent(memberIndex, reply) == null) {
+      confirmedMask.set(
+          memberIndex, reply.sender().server().equals(segment.members().get(memberIndex)));
       silenceNanos = 0;
       onUpdate.run();
     }

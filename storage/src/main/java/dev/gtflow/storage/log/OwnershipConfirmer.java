@@ -124,7 +124,8 @@ final class OwnershipConfirmer {
   private void checkQuorum(List<Request> polled) {
     MarksPoll current = Objects.requireNonNull(poll);
     if (!hasQuorum(current)) {
-      findDelay().ifPresent(log::onDelay);
+      // A reply is progress, and a wide stripe sends hundreds.
+      findDelay().filter(delay -> delay.silenceNanos() > 0).ifPresent(log::onDelay);
       startEpochPollIfStalled();
       return;
     }

@@ -22,6 +22,12 @@ record QuorumDelay(
   /** The wait after which a delay is a stall. */
   static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** More members fall silent together only with a common cause, such as a zone or a relay. */
+  private static final int MAX_INDEPENDENT_FAILURE_COUNT = 32;
+
+  /** By then the controller has declared failed servers down, even after an election. */
+  private static final long COMMON_FAILURE_NANOS = 4 * STALL_NANOS;
+
   QuorumDelay {
     confirmedMask = (BitSet) confirmedMask.clone();
     fullMask = (BitSet) fullMask.clone();
@@ -34,6 +40,10 @@ record QuorumDelay(
   /** Returns whether the cause is probably with the missing members, rather than this node. */
   boolean isCausedByMembers() {
     int confirmedCount = confirmedMask.cardinality();
+    // The spare servers have then probably failed too, and some of the missing ones have not.
+    if (segment.members().size() - confirmedCount > MAX_INDEPENDENT_FAILURE_COUNT) {
+      return silenceNanos >= COMMON_FAILURE_NANOS && confirmedCount > 0;
+    }
     return 2 * confirmedCount >= segment.members().size()
         || (silenceNanos >= 2 * STALL_NANOS && confirmedCount > 0);
   }
