@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskLoad;
+import dev.gtflow.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,19 @@ class MassFailoverTest {
     cluster.waitUntilOwned(job, cluster.listActiveNodes());
 
     assertThat(cluster.listTaskCounts()).allMatch(count -> count <= 4).contains(4);
+  }
+
+  @Test
+  void stallReportsOfAllOwnersReachTheLeaderInFewFrames() {
+    TestCluster cluster = TestCluster.startCluster(1, 200, 0);
+    cluster.createJob("job", 200);
+    cluster.simulator.runFor(Duration.ofSeconds(40));
+    SimulatedProcess leader = cluster.getLeader().getProcess();
+    long initialFrameCount = leader.getFrameCount();
+
+    reportStalls(cluster, cluster.nodes, 10);
+
+    assertThat(leader.getFrameCount() - initialFrameCount).isLessThan(10 * 200 / 2);
   }
 
   @Test

@@ -8,7 +8,6 @@ import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.StandbyPlacement;
-import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import java.util.ArrayList;
@@ -221,23 +220,10 @@ final class Placement {
 
     Function<NodeLoad, Affinity> hostAffinity =
         load -> isFailover && !isHeavy(task) ? findHostAffinity(group, load) : Affinity.NONE;
-    // These are connected to the servers that the takeover must seal.
-    Set<String> stripeGroup =
-        previous
-            .filter(
-                node ->
-                    isFailover
-                        && loads.size() > StripeGroups.BASE_MAX_WIDTH
-                        && metadata.getStripeGroups().groups().size() > 1)
-            .map(node -> Set.copyOf(metadata.getStripeGroups().findGroup(node.id())))
-            .orElse(Set.of());
     return Comparator.<NodeLoad, Boolean>comparing(load -> load == owner)
         .thenComparingInt(load -> load == standby ? standbyRank : getTargetRank(group, load))
         .thenComparing(load -> !load.hasRoomFor(getStateBytes(task)))
         .thenComparing(load -> load == standby ? Affinity.HOT_STANDBY : hostAffinity.apply(load))
-        .thenComparing(
-            load ->
-                hostAffinity.apply(load) == Affinity.NONE || !stripeGroup.contains(load.node.id()))
         // Every node fetches the jar at once, and a server already has more connections.
         .thenComparing(
             load -> group.kind() == TaskGroup.Kind.ARTIFACT && load.node.role() != NodeRole.SERVER)
