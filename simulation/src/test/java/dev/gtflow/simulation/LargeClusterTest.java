@@ -66,6 +66,22 @@ class LargeClusterTest {
         .hasSize(MACHINE_COUNT - victims.size());
   }
 
+  /** The relays are overloaded first, and so would their successors be. */
+  @Test
+  void overloadMovesNoTask() {
+    workload.runFor(Duration.ofSeconds(10));
+    ClusterView view = getController().getClusterView();
+    long epochSum = view.getJobs().stream().mapToLong(view::sumEpochs).sum();
+
+    simulator.getNetwork().setPacketCost(Duration.ofMillis(3), Duration.ZERO);
+    workload.resumeInput();
+    workload.runFor(Duration.ofSeconds(20));
+    simulator.getNetwork().setPacketCost(Duration.ZERO, Duration.ZERO);
+    runPhase("after the overload", () -> {});
+
+    assertThat(view.getJobs().stream().mapToLong(view::sumEpochs).sum()).isEqualTo(epochSum);
+  }
+
   /** The links stay broken, so every kill offers the faulty machines as the emptiest targets. */
   @Test
   void resumesWithin30SecondsWhileMachinesHaveBrokenLinks() {

@@ -240,7 +240,7 @@ final class HealthModel {
 
     return Math.max(
         toNanos(isFalseFailoverCommon || health.wasFalselyDeclaredDown ? 2 : 1),
-        toNanos(1) + overload.getExtensionNanos());
+        overload.getFailureNanos());
   }
 
   private void updateRun(NodeInfo node, NodeHealth health) {

@@ -16,6 +16,7 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.Network;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ final class HealthMonitor {
   private final CommitStallTable commitStalls;
   private final SlowNodeTracker slowNodes;
   private final FailureDetector detector;
+  private long mediansNanos = Network.NEVER;
 
   HealthMonitor(
       ControlContext context,
@@ -129,6 +131,10 @@ final class HealthMonitor {
   /** Returns whether {@code report} has made moves due. */
   boolean addLoad(LeaderInput.Load report) {
     loads.addReport(report, context.getLoop().nowNanos());
+    // The controller's steps wait for its commits, which an overload delays too.
+    if (context.getLoop().nowNanos() - mediansNanos >= context.timeouts().getHeartbeatNanos()) {
+      updateMedians(replica.getMetadata());
+    }
     checkQuorum();
     return slowNodes.addReport(report);
   }
@@ -142,8 +148,7 @@ final class HealthMonitor {
     model.updateNodes();
     List<TaskId> retiredTasks = listRetiredTasks(draft);
     loads.removeTasks(retiredTasks);
-    loads.updateMedians(draft);
-    overload.updateDelays(loads.getMedianPauseMillis(), loads.computeMedianCommitMillis());
+    updateMedians(draft);
     clientLinks.removeExpiredReports();
     slowNodes.publishChanges(draft, batch);
     Map<TaskId, Long> stateBytes = loads.listChangedStateBytes(draft.getHealthTable());
@@ -230,6 +235,12 @@ final class HealthMonitor {
                 retiredGroupFinder.apply(job).stream()
                     .flatMap(group -> group.listTasks(job.id()).stream()))
         .toList();
+  }
+
+  private void updateMedians(Metadata metadata) {
+    mediansNanos = context.getLoop().nowNanos();
+    loads.updateMedians(metadata);
+    overload.updateDelays(loads.getMedianPauseMillis(), loads.getMedianCommitMillis());
   }
 
   private void checkQuorum() {

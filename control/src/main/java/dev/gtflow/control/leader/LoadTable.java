@@ -52,6 +52,7 @@ final class LoadTable {
 
   private Map<TaskId, GroupLoad> groupLoadsByFirstTask = Map.of();
   private long medianPauseMillis;
+  private long medianCommitMillis;
   private long medianCpuPercent;
 
   void addReport(LeaderInput.Load report, long nowNanos) {
@@ -97,6 +98,13 @@ final class LoadTable {
         computeMedian(
             nodeLoads.values().stream().mapToLong(LeaderInput.Load::pauseMillis),
             metadata.getNodeTable().getNodes().stream().filter(NodeInfo::isRunning).count());
+    medianCommitMillis =
+        computeMedian(
+            nodeLoads.values().stream()
+                .flatMapToLong(
+                    node -> node.tasks().stream().mapToLong(TaskLoad::commitMillis).max().stream())
+                .filter(millis -> millis > 0),
+            2);
     medianCpuPercent = computeMedian(nodeLoads.values(), LeaderInput.Load::cpuPercent);
     groupLoadsByFirstTask =
         tasks.values().stream()
@@ -125,17 +133,17 @@ final class LoadTable {
     return medianPauseMillis;
   }
 
-  /** Returns the longest commit that most nodes with tasks, and at least two, have had. */
-  long computeMedianCommitMillis() {
-    return computeMedian(
-        nodeLoads.values().stream()
-            .flatMapToLong(
-                node -> node.tasks().stream().mapToLong(TaskLoad::commitMillis).max().stream()),
-        2);
+  /** Returns the longest commit that most nodes with commits, and at least two, have had. */
+  long getMedianCommitMillis() {
+    return medianCommitMillis;
   }
 
+  /**
+   * An overload delays the relays first, and would delay their successors too. A commit passes
+   * several, so only a pause that exceeds the usual commit singles out its node.
+   */
   boolean isLongPause(long pauseMillis) {
-    return isOutlier(pauseMillis, medianPauseMillis);
+    return isOutlier(pauseMillis, Math.max(medianPauseMillis, medianCommitMillis / 2));
   }
 
   /** Returns whether the node's process last reported that it was kept from running. */

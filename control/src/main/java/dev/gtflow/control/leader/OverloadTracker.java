@@ -22,6 +22,7 @@ final class OverloadTracker {
   /** The timeout that the delays call for; normally far below the configured one. */
   private long timeoutNanos;
 
+  private long latestTimeoutNanos;
   private long updateNanos;
   private long startNanos;
   private long endNanos = Long.MIN_VALUE;
@@ -42,7 +43,8 @@ final class OverloadTracker {
             computeTimeoutNanos(pauseMillis),
             Math.min(computeTimeoutNanos(commitMillis), timeoutNanos + elapsedNanos));
     timeoutNanos = Math.max(targetNanos, timeoutNanos - elapsedNanos / DECAY_DIVISOR);
-    if (computeTimeoutNanos(Math.max(pauseMillis, commitMillis)) > failureNanos) {
+    latestTimeoutNanos = computeTimeoutNanos(Math.max(pauseMillis, commitMillis));
+    if (latestTimeoutNanos > failureNanos) {
       recordCommonDelay();
     }
   }
@@ -63,9 +65,14 @@ final class OverloadTracker {
     return loop.nowNanos() < endNanos;
   }
 
-  /** Returns the time to add to the failure timeout and to each confirmation. */
+  /** Returns the least silence after which a node counts as failed. */
+  long getFailureNanos() {
+    return Math.max(failureNanos, timeoutNanos);
+  }
+
+  /** Returns how much longer a symptom must last to be confirmed. */
   long getExtensionNanos() {
-    return Math.max(0, timeoutNanos - failureNanos);
+    return Math.max(getFailureNanos(), latestTimeoutNanos) - failureNanos;
   }
 
   private long computeTimeoutNanos(long delayMillis) {
