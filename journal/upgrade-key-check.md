@@ -11,7 +11,7 @@ A second upgrade resized open `Windows.ofTumbling` windows from 60 to 40 minutes
 
 | Part | Choice |
 |---|---|
-| Samples | A reservoir of raw records for each source and task, in a checkpoint section of its own. A source's schema cannot change, so nothing is converted. The next sampled index is drawn in advance: a batch costs one comparison, and a million records change the section under 600 times |
+| Samples | A reservoir of raw records for each source and task, in a checkpoint section of its own. A source's schema cannot change, so nothing is converted. The next sampled index is drawn in advance: a batch costs one comparison, and a million records change the section under 1,500 times |
 | Comparison | The node that serves the command loads both jars, and runs the samples through every stage that feeds a key. The job has not paused yet |
 | Decision | The comparison yields `StateConflict`s. The new tasks refuse the upgrade only if such a stage has state, which only they know. A conflict costs a scan up to the first key with state; an upgrade without one reads no state |
 | Rare keys | With both versions at hand, invented input is a valid test. Sampled keys are respelled, and replaced by the string constants and parameter values that differ. That finds a `strip()` or an alias which affects one key in 3,000 |
@@ -30,9 +30,15 @@ The fleet job's ledger gets a charge only after a plan and several events of one
 | Sample whole histories of a few source keys | It must find the key of every record, which is the cost that was to be removed |
 | Load the real state of the sampled keys | The charge's customer then comes from the state, so a changed plan parser passes |
 | Sample the ledger's input too, and run the selector | The earlier check. It assumes that the join and the window are unchanged |
-| **Pass if the path is the same** | Chosen. The stateful stages got equal records from the samples, the classes on the path have equal code, and only numeric parameters differ. An edit of the fleet's parsers or ledger passes; one of `SegmentWindow`, `PlanJoin` or `FleetJob` needs the statement |
+| **Pass if the path is the same** | Chosen. The stateful stages got equal records from the samples, the classes on the path have equal code, and only numbers and lists of event-time producers differ among the parameters. An edit of the fleet's parsers or ledger passes; one of `SegmentWindow`, `PlanJoin` or `FleetJob` needs the statement |
 
-A stage behind a keyed stage with the same key needs no decision, since the runtime refuses a record whose key changes there.
+A stage behind a keyed stage with the same key needs no decision, since the runtime refuses a record whose key changes there. It inherits that stage's findings, though.
+
+Upgrading the examples on three real servers showed three mistakes of the first version, which its tests had missed:
+
+- The fleet's key is selected by `commitArrivalOrder`, which has no state, so no finding applied to the ledger behind it.
+- A broadcast join failed to start outside a task. The trace takes every exception for one of job code, so the stages behind it only looked unreached.
+- The invoicing job emits a leg for the second position of a truck, which 64 records of each task rarely have. Tasks now keep 256, in the same 32 KiB.
 
 ## Costs and limits
 

@@ -12,17 +12,22 @@ import dev.gtflow.api.Jobs;
 import dev.gtflow.api.Key;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.format.RecordFormat;
 import dev.gtflow.api.graph.JobRejectedException;
 import dev.gtflow.api.internal.graph.Channel;
 import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.graph.TypeChecker;
+import dev.gtflow.api.library.EventWindows;
+import dev.gtflow.api.library.WindowAggregate;
 import dev.gtflow.api.operator.DeadLetter;
 import dev.gtflow.api.operator.IdleTimer;
 import dev.gtflow.api.state.ValueState;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -90,6 +95,85 @@ class EventTimeTest {
               .map(reading -> Long.toString(reading.seconds))
               .containsExactly(expected.split(" ", -1));
         });
+  }
+
+  @Test
+  void anUpgradeComparesTheKeysBehindABroadcastJoin() {
+    record Trip(String gateway, String truck, String customer, Instant time) {}
+    Job job =
+        (pipeline, parameters) -> {
+          boolean isUpperCase = parameters.getBoolean("isUpperCase", false);
+          var trips =
+              pipeline.readEvents(
+                  "trips",
+                  RecordFormat.ofJson(Trip.class),
+                  "gateway",
+                  Completeness.of(Trip::time, List.of("north")));
+          trips
+              .keyBy(Key.ofString("truck"), Trip::truck)
+              .joinBroadcast(
+                  "join",
+                  trips.keyBy(Key.ofString("gateway"), Trip::gateway),
+                  Trip::gateway,
+                  Codecs.STRING,
+                  (trip, row) ->
+                      isUpperCase ? trip.customer().toUpperCase(Locale.ROOT) : trip.customer())
+              .keyBy(Key.ofString("customer"), customer -> customer)
+              .aggregateWindows(
+                  "count",
+                  EventWindows.ofTumbling(Duration.ofDays(30)),
+                  WindowAggregate.ofCount(Codecs.LONG, (key, window, count) -> count))
+              .writeTo("counts", Guarantee.unordered().exactlyOnce());
+        };
+    JobTester tester = new JobTester(job, Map.of(), 0);
+    tester.sendLines(
+        "trips",
+        "{\"gateway\":\"north\",\"truck\":\"t\",\"customer\":\"acme\",\"time\":\"2027-01-10T00:00:00Z\"}",
+        "{\"gateway\":\"north\",\"completeBefore\":\"2027-01-10T00:00:01Z\"}");
+
+    assertThatThrownBy(() -> tester.upgradeJob(job, Map.of("isUpperCase", "true")))
+        .hasMessageContaining("now get the key \"ACME\"");
+    tester.upgradeJob(job, Map.of("isUpperCase", "false"));
+  }
+
+  @Test
+  void anAddedProducerNeedsNoStatementAboutKeysThatNoSampleReaches() {
+    record Trip(String gateway, String truck, Instant time) {}
+    Job job =
+        (pipeline, parameters) -> {
+          List<String> gateways = List.of(parameters.getString("gateways", "north").split(",", -1));
+          String prefix = parameters.getString("prefix", "");
+          pipeline
+              .readEvents(
+                  "trips",
+                  RecordFormat.ofJson(Trip.class),
+                  "gateway",
+                  Completeness.of(Trip::time, gateways))
+              .keyBy(Key.ofString("truck"), Trip::truck)
+              .aggregateSessions(
+                  "sessions",
+                  Duration.ofHours(1),
+                  WindowAggregate.ofCount(Codecs.LONG, (truck, window, count) -> count))
+              .filter("long", count -> count == 1000)
+              .keyBy(Key.ofString("length"), count -> prefix + count)
+              .aggregateWindows(
+                  "count",
+                  EventWindows.ofTumbling(Duration.ofDays(30)),
+                  WindowAggregate.ofCount(Codecs.LONG, (key, window, count) -> count))
+              .writeTo("counts", Guarantee.unordered().exactlyOnce());
+        };
+    JobTester tester = new JobTester(job, Map.of(), 0);
+    tester.sendLines(
+        "trips",
+        Collections.nCopies(
+                1000, "{\"gateway\":\"north\",\"truck\":\"t\",\"time\":\"2027-01-10T00:00:00Z\"}")
+            .toArray(String[]::new));
+    tester.sendLines(
+        "trips", "{\"gateway\":\"north\",\"completeBefore\":\"2027-01-10T02:00:00Z\"}");
+
+    assertThatThrownBy(() -> tester.upgradeJob(job, Map.of("prefix", "x")))
+        .hasMessageContaining("--keys-unchanged");
+    tester.upgradeJob(job, Map.of("gateways", "north,west from 2027-02-01T00:00:00Z"));
   }
 
   @Test

@@ -1,6 +1,6 @@
 package dev.gtflow.api.library;
 
-import dev.gtflow.api.internal.graph.WindowSpec;
+import dev.gtflow.api.internal.window.WindowSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;

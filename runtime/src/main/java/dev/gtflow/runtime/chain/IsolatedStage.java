@@ -3,6 +3,7 @@ package dev.gtflow.runtime.chain;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.internal.eventtime.BroadcastJoinOperator;
 import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.internal.plan.StageCode;
 import dev.gtflow.api.operator.Emitter;
@@ -31,10 +32,10 @@ public final class IsolatedStage {
     this.code = code;
     invocation.sliceTimeMillis = startMillis;
     runner = new StageRunner(stage, code, invocation, new VirtualEnvironment(), outputs);
+    // The table of a broadcast join has no key selector.
+    int inputCount = stage.kind() == StageKind.BROADCAST_JOIN ? 1 : stage.inputs().size();
     inputs =
-        IntStream.range(0, stage.inputs().size())
-            .mapToObj(index -> runner.createInput(index, null))
-            .toList();
+        IntStream.range(0, inputCount).mapToObj(index -> runner.createInput(index, null)).toList();
     invocation.store.open();
     invocation.store.finishReplay();
   }

@@ -38,9 +38,12 @@ public record CodeChange(
         .toList();
   }
 
-  boolean changesOnlyNumbers() {
+  /** Returns whether each changed value is a list of numbers, or of producers with start times. */
+  boolean changesOnlyNumbersOr(Set<String> producerNames) {
     return listChangedValues(oldParameters, newParameters).stream()
-        .allMatch(NUMBER.asMatchPredicate());
+        .flatMap(value -> Stream.of(value.split(",", -1)))
+        .map(item -> item.strip().split(" from ", 2)[0])
+        .allMatch(NUMBER.asMatchPredicate().or(producerNames::contains));
   }
 
   /** Returns the texts that the new code may treat differently, such as an alias of one key. */

@@ -4,9 +4,9 @@ import dev.gtflow.api.internal.evolution.MigrationRules;
 import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
-import dev.gtflow.api.internal.graph.WindowSpec;
 import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.api.internal.plan.StateConflict;
+import dev.gtflow.api.internal.window.WindowSpec;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -151,7 +151,9 @@ public final class GroupingCheck {
                     STATEMENT_REMEDY))
         .or(
             () ->
-                keys.findChangedSpelling(stage.name())
+                keys.streamKeyOrigins(stage)
+                    .flatMap(origin -> keys.findChangedSpelling(origin.name()).stream())
+                    .findFirst()
                     .map(
                         pair ->
                             createConflict(
@@ -161,13 +163,15 @@ public final class GroupingCheck {
                                 STATEMENT_REMEDY)))
         .or(
             () ->
-                keys.findUndecidedChannel(stage)
+                keys.streamKeyOrigins(stage)
+                    .flatMap(origin -> keys.findUndecidedChannel(origin).stream())
+                    .findFirst()
                     .map(
                         channel ->
                             createUndecidedConflict(
                                 stage,
-                                "no sampled source record reaches it from stage \"%s\" in both versions"
-                                    .formatted(channel.fromStage()))));
+                                "no sampled source record passes from stage \"%s\" to \"%s\" in both versions"
+                                    .formatted(channel.fromStage(), channel.toStage()))));
   }
 
   private static List<StateConflict> listChangedKeys(Stage stage, KeyComparison keys) {

@@ -1,11 +1,13 @@
 package dev.gtflow.runtime.upgrade;
 
+import dev.gtflow.api.internal.eventtime.ProgressOperator;
 import dev.gtflow.api.internal.evolution.MigrationRules;
 import dev.gtflow.api.internal.graph.Channel;
 import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.plan.LoadedJob;
+import dev.gtflow.api.internal.plan.StageCode;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.upgrade.KeyTracer.Arrival;
 import java.util.ArrayList;
@@ -70,6 +72,7 @@ final class KeyComparison {
   private final MigrationRules rules;
   private final CodeChange change;
   private final BooleanSupplier hasTime;
+  private final Set<String> producerNames = new HashSet<>();
   private final Set<String> tracedSourceNames = new HashSet<>();
   private final Map<String, List<Pair>> changesByStage = new HashMap<>();
 
@@ -93,6 +96,13 @@ final class KeyComparison {
     this.rules = rules;
     this.change = change;
     this.hasTime = hasTime;
+    for (LoadedJob job : List.of(oldJob, newJob)) {
+      for (StageCode code : job.codeByStage().values()) {
+        if ((Object) code.operatorFactory() instanceof ProgressOperator.Factory<?> progress) {
+          producerNames.addAll(progress.rule().startMillisByProducer().keySet());
+        }
+      }
+    }
   }
 
   /** The sources take turns, so that each has samples in the trace if slow code ends it early. */
@@ -137,6 +147,20 @@ final class KeyComparison {
         .findFirst();
   }
 
+  /**
+   * Returns {@code stage}, and the keyed stages before it whose key it only continues. Such a stage
+   * may have no state itself, and a change of its keys still changes those of {@code stage}.
+   */
+  Stream<Stage> streamKeyOrigins(Stage stage) {
+    return Stream.concat(
+        Stream.of(stage),
+        graph.getChannelsInto(stage.name()).stream()
+            .filter(graph::keepsSourceOrder)
+            .map(channel -> graph.listOrderPath(channel).get(0))
+            .filter(origin -> origin.kind() != StageKind.SOURCE)
+            .flatMap(this::streamKeyOrigins));
+  }
+
   /** Returns a channel into {@code stage} whose keys the samples leave undecided. */
   Optional<Channel> findUndecidedChannel(Stage stage) {
     List<Channel> channels =
@@ -168,10 +192,11 @@ final class KeyComparison {
   /**
    * A join may emit nothing for any sample. The keys behind it are then taken as unchanged if it
    * gets the same records, and only code that the samples have passed, or that is not on the path,
-   * differs. A numeric parameter is assumed to be a size or a rate, and no part of a key.
+   * differs. A parameter that is a number, or a list of event-time producers, is assumed to be no
+   * part of a key.
    */
   private boolean hasSameCode(Stage receiver, Set<Stage> senders) {
-    if (!change.changesOnlyNumbers()
+    if (!change.changesOnlyNumbersOr(producerNames)
         || senders.stream().anyMatch(sender -> stagesWithChangedInput.contains(sender.name()))) {
       return false;
     }
@@ -222,10 +247,17 @@ final class KeyComparison {
     if (!listRecordHashes(oldGraph, step.before).equals(listRecordHashes(graph, step.after))) {
       stagesWithChangedInput.add(stageName);
     }
-    Map<String, Arrival> oldArrivalsByKey = new HashMap<>();
-    step.before.forEach(arrival -> oldArrivalsByKey.putIfAbsent(arrival.keyHex(), arrival));
+    Map<String, List<Arrival>> oldArrivalsByKey =
+        step.before.stream().collect(Collectors.groupingBy(Arrival::keyHex));
     for (Arrival after : step.after) {
-      Arrival before = oldArrivalsByKey.remove(after.keyHex());
+      List<Arrival> candidates = oldArrivalsByKey.getOrDefault(after.keyHex(), List.of());
+      // Several senders may have the key, and an upgrade may have renamed one.
+      Arrival before =
+          candidates.stream()
+              .filter(each -> each.channel().fromStage().equals(after.channel().fromStage()))
+              .findFirst()
+              .or(() -> candidates.stream().findFirst())
+              .orElse(null);
       if (before != null) {
         List<Pair> matches =
             matchesByChannel.computeIfAbsent(after.channel(), channel -> new ArrayList<>());

@@ -18,7 +18,9 @@ import java.util.SplittableRandom;
  * index of the next sampled record is known in advance, so most batches cost one comparison.
  */
 public final class SourceSample implements CheckpointParticipant {
-  static final int MAX_RECORD_COUNT = 64;
+  /** A stage may need two records of one key, which n records have among about n * n / 2 keys. */
+  static final int MAX_RECORD_COUNT = 256;
+
   static final int MAX_BYTES = 32 << 10;
 
   private static final int FORMAT_VERSION = 1;

@@ -28,7 +28,7 @@ class SourceSampleTest {
         .isSorted()
         .anyMatch(number -> number < 250_000)
         .anyMatch(number -> number > 750_000);
-    assertThat(sections).hasSizeLessThan(600);
+    assertThat(sections).hasSizeLessThan(1500);
   }
 
   @Test

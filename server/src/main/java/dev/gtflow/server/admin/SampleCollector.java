@@ -23,7 +23,7 @@ final class SampleCollector {
   private static final int TASKS_PER_ROUND = 8;
 
   /** No further round starts once a source has this many records. */
-  private static final int SUFFICIENT_RECORD_COUNT = 256;
+  private static final int SUFFICIENT_RECORD_COUNT = 1024;
 
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
 

@@ -210,8 +210,21 @@ class GroupingUpgradeTest {
             CHARGES.codec(),
             charge -> new Charge(convertCase(changedName, "round", charge.customer), charge.cents))
         .keyBy(CUSTOMER, charge -> select.apply(charge.customer))
-        .reduceCommutative(
-            "total", (first, second) -> new Charge(first.customer, first.cents + second.cents))
+        // This stage selects the key and has no state, so the next one must inherit its findings.
+        .commitArrivalOrder("merge")
+        .process(
+            "total",
+            orderedBy(CUSTOMER).exactlyOnce(),
+            context -> {
+              var total = context.getValueState("cents", Codecs.LONG);
+              var totals = context.getEmitter(CHARGES);
+              return charge -> {
+                total.set(total.getOrDefault(0L) + charge.cents);
+                totals.emit(new Charge(context.getKey(), total.getOrDefault(0L)));
+              };
+            },
+            CHARGES)
+        .get(CHARGES)
         .writeTo("totals", unordered().exactlyOnce());
   }
 

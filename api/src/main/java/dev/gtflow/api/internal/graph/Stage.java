@@ -1,6 +1,7 @@
 package dev.gtflow.api.internal.graph;
 
 import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.internal.window.WindowSpec;
 import dev.gtflow.api.operator.DeadLetter;
 import java.util.List;
 import java.util.Optional;

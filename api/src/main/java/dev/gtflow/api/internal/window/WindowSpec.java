@@ -1,4 +1,4 @@
-package dev.gtflow.api.internal.graph;
+package dev.gtflow.api.internal.window;
 
 import java.time.Duration;
 import java.time.ZoneId;
