@@ -19,7 +19,7 @@ enum Feature {
   STATE_IMPORT("runtime.restore.StateImport#importPartition"),
   STATE_MIGRATION("runtime.chain.StateMigration#convertState"),
   RELAY_TIMEOUT("protocol.overlay.Overlay#handleTimeout"),
-  RELAY_DETOUR("protocol.overlay.Overlay#findDetour"),
+  RELAY_DETOUR("protocol.overlay.RelaySelector#findDetour"),
   DEAD_LETTER("runtime.chain.DeadLetterGuard#createDeadLetter"),
   TIMER("simulation.jobs.Deferrer#onTimer"),
   IDLE_TIMER("api.library.WindowOperator#closeIdleWindow"),

@@ -25,7 +25,7 @@ record RunPlan(
           Topology.AUTO,
           Topology.AUTO,
           Topology.AUTO,
-          Topology.CELLS,
+          Topology.PAIRS,
           Topology.CELLS,
           Topology.GRID);
 

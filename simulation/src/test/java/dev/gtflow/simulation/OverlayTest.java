@@ -52,10 +52,16 @@ class OverlayTest {
   private final List<Endpoint> endpoints = new ArrayList<>();
 
   @ParameterizedTest
-  @CsvSource({"DIRECT, 99, 198, 198", "GRID, 30, 80, 120", "AUTO, 30, 12, 120"})
+  @CsvSource({
+    "DIRECT, 99, 198, 198",
+    "GRID, 30, 80, 120",
+    "CELLS, 30, 12, 120",
+    "AUTO, 30, 24, 120"
+  })
   void boundsTheWritesAndConnectionsOfAnAllToAllRound(
       Topology topology, int maxPeerCount, int maxMeanWriteCount, int maxWriteCount) {
     startCluster(100, 0, topology);
+    runMillis(4000);
     sendFromAllToAll(endpoints, 1);
     runMillis(3000);
     long[] before = endpoints.stream().mapToLong(Endpoint::getWriteCount).toArray();
@@ -70,7 +76,7 @@ class OverlayTest {
             .summaryStatistics();
     assertThat(writes.getAverage()).isLessThanOrEqualTo(maxMeanWriteCount);
     assertThat(writes.getMax()).isLessThanOrEqualTo(maxWriteCount);
-    assertThat(endpoints).allMatch(endpoint -> endpoint.countPeers() <= maxPeerCount);
+    assertThat(countMostPeers(endpoints)).isLessThanOrEqualTo(maxPeerCount);
   }
 
   @Test
@@ -157,6 +163,45 @@ class OverlayTest {
     assertThat(relay.process.getNetwork().getReceivedByteCount() - byteCount).isGreaterThan(5000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 11, 20, 21})
+  void onePausedRelayDelaysNoFrameByDefault(int relayIndex) {
+    startCluster(100, 0, Topology.AUTO);
+    runMillis(4000);
+    endpoints.get(15).sendRequest(endpoints.get(25), 1);
+    runMillis(100);
+    endpoints.get(relayIndex).process.pause();
+
+    endpoints.get(15).sendRequest(endpoints.get(25), 2);
+    runMillis(30);
+    assertThat(endpoints.get(15).countRepliers(2)).isOne();
+    runMillis(2000);
+    endpoints.get(relayIndex).process.resume();
+    runMillis(2000);
+
+    assertThat(endpoints.get(25).requests).containsExactly(1, 2);
+  }
+
+  @Test
+  void avoidsARelayThatKeepsStalling() {
+    startConnectedCluster();
+    int delayedCount = 0;
+    for (int number = 1; number <= 12; number++) {
+      endpoints.get(10).process.pause();
+      endpoints.get(15).sendRequest(endpoints.get(25), number);
+      runMillis(100);
+      delayedCount += endpoints.get(15).countRepliers(number) == 0 ? 1 : 0;
+      runMillis(900);
+      endpoints.get(10).process.resume();
+      for (int step = 0; step < 8; step++) {
+        endpoints.get(15).sendRequest(endpoints.get(25), 0);
+        runMillis(250);
+      }
+    }
+
+    assertThat(delayedCount).isBetween(1, 3);
+  }
+
   @Test
   void secondaryRouteSharesNoRelayWithThePrimary() {
     startConnectedCluster();
@@ -214,7 +259,7 @@ class OverlayTest {
     }
 
     assertThat(survivors).allMatch(endpoint -> endpoint.countRepliers(24) == 55);
-    assertThat(survivors).allMatch(endpoint -> endpoint.countPeers() <= 40);
+    assertThat(countMostPeers(survivors)).isLessThanOrEqualTo(40);
   }
 
   @Test
@@ -276,7 +321,7 @@ class OverlayTest {
   }
 
   private void startConnectedCluster() {
-    startCluster(100, 0, Topology.AUTO);
+    startCluster(100, 0, Topology.CELLS);
     runMillis(4000);
   }
 
@@ -292,6 +337,10 @@ class OverlayTest {
 
   private void runMillis(long millis) {
     simulator.runFor(Duration.ofMillis(millis));
+  }
+
+  private static int countMostPeers(List<Endpoint> group) {
+    return group.stream().mapToInt(Endpoint::countPeers).max().orElseThrow();
   }
 
   private static void sendFromAllToAll(List<Endpoint> group, int number) {

@@ -66,7 +66,7 @@ final class CellMap {
         switch (topology) {
           case AUTO -> servers.size() >= MIN_LARGE_SERVER_COUNT;
           case DIRECT -> false;
-          case GRID, CELLS -> !servers.isEmpty();
+          case GRID, CELLS, PAIRS -> !servers.isEmpty();
         };
     double cellCount = isSparse ? Math.floor(Math.sqrt(nodes.size())) : servers.size();
     columnCount = Math.max(1, (int) Math.ceil(servers.size() / Math.max(1, cellCount)));

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Link {
   private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final long MIN_AVOIDANCE_NANOS = SECONDS.toNanos(2);
+  private static final long MAX_AVOIDANCE_NANOS = SECONDS.toNanos(64);
   private static final int MAX_BUNDLE_BYTES = 256 << 10;
 
   /** Beyond this, frames are dropped, and their origins retransmit them. */
@@ -45,6 +47,8 @@ final class Link {
   private boolean isReceiptUrgent;
   private boolean isQueuedForFlush;
   private long nextProbeNanos;
+  private long avoidanceNanos;
+  private long avoidanceEndNanos = Network.NEVER;
 
   /** When the receipt was due whose timeout made the link silent, or {@link Network#NEVER}. */
   private long missedDueNanos = Network.NEVER;
@@ -71,6 +75,21 @@ final class Link {
       sendProbe();
     }
     return health;
+  }
+
+  boolean isProven() {
+    return lastReceipt > 0;
+  }
+
+  /** Returns whether a receipt has timed out so recently that another relay is preferable. */
+  boolean isAvoided() {
+    return table.nowNanos() < avoidanceEndNanos;
+  }
+
+  void probeIfUnproven() {
+    if (!isProven() && table.nowNanos() >= nextProbeNanos) {
+      sendProbe();
+    }
   }
 
   /** Sends a bundle that needs a receipt, even if it is empty. This opens the connection. */
@@ -247,6 +266,13 @@ final class Link {
       return;
     }
     missedDueNanos = timeoutDueNanos;
+    if (health == Health.PROMPT) {
+      // A machine that stalls again and again would delay its whole cell each time.
+      boolean isRecurring = table.nowNanos() < avoidanceEndNanos + MAX_AVOIDANCE_NANOS;
+      avoidanceNanos =
+          isRecurring ? Math.min(MAX_AVOIDANCE_NANOS, 4 * avoidanceNanos) : MIN_AVOIDANCE_NANOS;
+      avoidanceEndNanos = table.nowNanos() + avoidanceNanos;
+    }
     table.handleTimeout(this);
   }
 }

@@ -21,7 +21,6 @@ import dev.gtflow.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends small frames through a relay of the origin's cell and one of the target's, so that a node's
@@ -48,12 +47,16 @@ public final class Overlay implements FrameRouter {
   /** About what the remaining hops of a rerouted frame and of its reply take. */
   private static final long TRANSIT_NANOS = MILLISECONDS.toNanos(150);
 
+  private static final List<Route> BOTH_ROUTES = List.of(Route.PRIMARY, Route.SECONDARY);
+
   private final EventLoop loop;
   private final Messenger messenger;
   private final ClusterView view;
   private final Topology topology;
   private final Consumer<String> silenceListener;
   private final LinkTable links;
+  private final RelaySelector selector;
+  private final DuplicateFilter duplicates = new DuplicateFilter();
   private final long localStartId;
   private final Counter deliveryCounter;
   private final Counter relayCounter;
@@ -78,6 +81,7 @@ public final class Overlay implements FrameRouter {
     this.silenceListener = silenceListener;
     loop = environment.getMainLoop();
     links = new LinkTable(environment, messenger, view, this::handleTimeout);
+    selector = new RelaySelector(links);
     localStartId = view.getLocalStartId();
     cells = new CellMap(view, topology);
     links.setHistoryId(view.getHistoryId());
@@ -111,16 +115,25 @@ public final class Overlay implements FrameRouter {
     if (!cells.isSparse() && !isCombinable(local, target, byteCount, route)) {
       return false;
     }
-    int column = topology.selectColumn(target.column, getSentBytesPerSecond());
+    long rate = getSentBytesPerSecond();
     windowBytes += byteCount;
-    routeFrame(
-        new RoutedFrame(
-            localStartId,
-            target.node.startId(),
-            column,
-            route == Route.SECONDARY,
-            RoutedFrame.UPLINK,
-            parts));
+    int column = topology.selectColumn(target.column, rate);
+    long targetStartId = target.node.startId();
+    boolean usesBothRoutes = cells.isSparse() && topology.usesBothRoutes(byteCount, rate);
+    long number = usesBothRoutes ? duplicates.takeNumber(targetStartId) : RoutedFrame.NO_NUMBER;
+    for (Route taken : usesBothRoutes ? BOTH_ROUTES : List.of(route)) {
+      forwardFrame(
+          new RoutedFrame(
+              localStartId,
+              targetStartId,
+              number,
+              column,
+              taken == Route.SECONDARY,
+              RoutedFrame.UPLINK,
+              parts),
+          local,
+          target);
+    }
     return true;
   }
 
@@ -140,7 +153,7 @@ public final class Overlay implements FrameRouter {
       return 0;
     }
     int column = topology.selectColumn(target.column, getSentBytesPerSecond());
-    Entry relay = findRelay(local.cell, column, /* isSecondary= */ false);
+    Entry relay = selector.findRelay(cells, local.cell, column, local, /* isSecondary= */ false);
     return relay == null || relay == target ? 0 : links.getSocketQueueBytes(relay.node);
   }
 
@@ -199,18 +212,26 @@ public final class Overlay implements FrameRouter {
       return;
     }
     if (target == local) {
-      deliveryCounter.increment();
-      // A copy, because a retained slice would keep the whole bundle in memory.
-      messenger.deliverForwardedFrame(
-          origin.node.address(),
-          Bytes.concatenate(frame.parts()),
-          frame.isSecondary() ? Route.SECONDARY : Route.PRIMARY);
+      deliverFrame(frame, origin);
     } else {
       if (origin != local) {
         relayCounter.increment();
       }
       forwardFrame(frame, local, target);
     }
+  }
+
+  private void deliverFrame(RoutedFrame frame, Entry origin) {
+    boolean isDuplicated = frame.number() != RoutedFrame.NO_NUMBER;
+    if (isDuplicated && !duplicates.admitFrame(frame.originStartId(), frame.number())) {
+      return;
+    }
+    deliveryCounter.increment();
+    // A copy, because a retained slice would keep the whole bundle in memory.
+    messenger.deliverForwardedFrame(
+        origin.node.address(),
+        Bytes.wrap(frame.parts().get(0).toArray()),
+        frame.isSecondary() && !isDuplicated ? Route.SECONDARY : Route.PRIMARY);
   }
 
   /** Skips each stage whose relay is this node, or that has no usable relay. */
@@ -221,7 +242,7 @@ public final class Overlay implements FrameRouter {
       if (stage == RoutedFrame.CROSSING && cell == local.cell) {
         break;
       }
-      Entry relay = findRelay(cell, frame.column(), frame.isSecondary());
+      Entry relay = selector.findRelay(cells, cell, frame.column(), local, frame.isSecondary());
       if (relay != null && relay != local) {
         links.getLink(relay.node).addFrame(frame, stage, isTransit);
         return;
@@ -230,42 +251,11 @@ public final class Overlay implements FrameRouter {
     int stage = Math.max(frame.stage(), RoutedFrame.DOWNLINK);
     Link link = links.getLink(target.node);
     if (link.checkHealth() == Health.SILENT && stage < RoutedFrame.LAST_STAGE) {
-      Entry detour = findDetour(local, target, frame.column());
+      Entry detour =
+          selector.findDetour(cells.listRelays(target.cell, frame.column()), local, target);
       link = detour == null ? link : links.getLink(detour.node);
     }
     link.addFrame(frame, stage, isTransit);
-  }
-
-  /** Returns the first usable relay or, if {@code isSecondary} and there is one, the second. */
-  private @Nullable Entry findRelay(int cell, int column, boolean isSecondary) {
-    Entry first = null;
-    for (Entry relay : cells.listRelays(cell, column)) {
-      if (isUsable(relay)) {
-        if (!isSecondary || first != null) {
-          return relay;
-        }
-        first = relay;
-      }
-    }
-    return first;
-  }
-
-  /** Returns the next usable relay after this node, since earlier ones may have failed already. */
-  private @Nullable Entry findDetour(Entry local, Entry target, int column) {
-    List<Entry> relays = cells.listRelays(target.cell, column);
-    int localIndex = relays.indexOf(local);
-    for (int offset = 1; offset <= relays.size(); offset++) {
-      Entry relay = relays.get((localIndex + offset) % relays.size());
-      if (relay != local && relay != target && isUsable(relay)) {
-        return relay;
-      }
-    }
-    return null;
-  }
-
-  private boolean isUsable(Entry relay) {
-    Link link = links.findLink(relay.node);
-    return link == null || link.checkHealth() == Health.PROMPT;
   }
 
   private void handleTimeout(Link link) {
@@ -304,6 +294,7 @@ public final class Overlay implements FrameRouter {
       }
     }
     rerouteFrames(unconfirmedFrames);
+    duplicates.forgetProcesses(startId -> cells.findRunningEntry(startId) == null);
     for (Entry entry : previous.getRunningEntries()) {
       if (cells.findRunningEntry(entry.node.startId()) == null) {
         messenger.failRelayedCalls(entry.node.address());

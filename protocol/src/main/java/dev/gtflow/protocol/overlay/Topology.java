@@ -6,7 +6,7 @@ package dev.gtflow.protocol.overlay;
  */
 public enum Topology {
   /**
-   * {@link #CELLS} in a large cluster. In a small one, only a machine's many workers send through
+   * {@link #PAIRS} in a large cluster. In a small one, only a machine's many workers send through
    * its server.
    */
   AUTO,
@@ -18,10 +18,24 @@ public enum Topology {
    */
   GRID,
   /** One server of each cell relays for all of it, and more do as the traffic grows. */
-  CELLS;
+  CELLS,
+  /**
+   * Like {@link #CELLS}, but light traffic takes both routes at once. A cell has more servers than
+   * a stripe can spare, so a commit would otherwise wait for the slowest of all relays.
+   */
+  PAIRS;
 
   /** The traffic of one origin that one relay of its cell takes. It carries all origins' shares. */
   private static final long BYTES_PER_SECOND_PER_RELAY = 512 << 10;
+
+  /** A frame of this size costs its relays little more than its header. */
+  private static final int MAX_ALWAYS_DUPLICATED_BYTES = 128;
+
+  boolean usesBothRoutes(long frameBytes, long sentBytesPerSecond) {
+    return (this == AUTO || this == PAIRS)
+        && (frameBytes <= MAX_ALWAYS_DUPLICATED_BYTES
+            || sentBytesPerSecond < BYTES_PER_SECOND_PER_RELAY);
+  }
 
   /** Returns the index, within each cell on the way, of the server that relays a frame. */
   int selectColumn(int targetColumn, long sentBytesPerSecond) {

@@ -1,0 +1,78 @@
+package dev.gtflow.protocol.overlay;
+
+import dev.gtflow.protocol.overlay.CellMap.Entry;
+import dev.gtflow.protocol.overlay.Link.Health;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses among a cell's relays by the health of this node's links to them. */
+final class RelaySelector {
+  /** The relays of both routes, and two that replace them while they are unproven or avoided. */
+  private static final int CANDIDATE_COUNT = 4;
+
+  private final LinkTable links;
+
+  RelaySelector(LinkTable links) {
+    this.links = links;
+  }
+
+  /**
+   * Returns the best relay for {@code cell} and {@code column} or, if {@code isSecondary} and there
+   * is one, the second best. A reliable one is better than an earlier one, so a relay that has just
+   * returned gets frames only once it has answered.
+   */
+  @Nullable Entry findRelay(CellMap cells, int cell, int column, Entry local, boolean isSecondary) {
+    List<Entry> relays = cells.listRelays(cell, column);
+    Entry firstReliable = null;
+    Entry firstOther = null;
+    Entry secondOther = null;
+    int candidateCount = 0;
+    for (int index = 0; index < relays.size() && candidateCount < CANDIDATE_COUNT; index++) {
+      Entry relay = relays.get(index);
+      Link link = links.findLink(relay.node);
+      if (link != null && link.checkHealth() != Health.PROMPT) {
+        continue;
+      }
+      boolean isRegular = candidateCount++ < 2;
+      // This node would dial every other cell, so it replaces no relay that merely is unproven.
+      if (relay == local ? isRegular : isReliable(link, column)) {
+        if (!isSecondary || firstReliable != null) {
+          return relay;
+        }
+        firstReliable = relay;
+        continue;
+      }
+      if (isRegular) {
+        links.getLink(relay.node).probeIfUnproven();
+      }
+      if (firstOther == null) {
+        firstOther = relay;
+      } else if (secondOther == null) {
+        secondOther = relay;
+      }
+    }
+    if (firstReliable != null) {
+      return firstOther == null ? firstReliable : firstOther;
+    }
+    return isSecondary && secondOther != null ? secondOther : firstOther;
+  }
+
+  /** Only column 0 has standby links. A substitute in another would need new connections too. */
+  private static boolean isReliable(@Nullable Link link, int column) {
+    return link == null ? column != 0 : !link.isAvoided() && (link.isProven() || column != 0);
+  }
+
+  /** Returns the next prompt relay after {@code local}, since earlier ones may have failed. */
+  @Nullable Entry findDetour(List<Entry> relays, Entry local, Entry target) {
+    int localIndex = relays.indexOf(local);
+    for (int offset = 1; offset <= relays.size(); offset++) {
+      Entry relay = relays.get((localIndex + offset) % relays.size());
+      if (relay != local
+          && relay != target
+          && links.getLink(relay.node).checkHealth() == Health.PROMPT) {
+        return relay;
+      }
+    }
+    return null;
+  }
+}
