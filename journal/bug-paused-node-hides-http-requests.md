@@ -15,4 +15,4 @@ interruption would. No rule covers every pause:
 
 The other nodes receive the same messages in both.
 
-**Test.** `IdleTimeoutTest.aWindowStaysOpenWhileAPausedNodeMayHoldAnHttpRequest`; a longer pause is marked there as a known issue.
+**Test.** `IdleTimeoutTest.aWindowStaysOpenWhileAPausedNodeMayHoldAnHttpRequest`; longer pauses were [covered later](idle-timers-behind-broken-links.md).

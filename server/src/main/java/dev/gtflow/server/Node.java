@@ -38,6 +38,7 @@ import dev.gtflow.server.backup.CopyableLogs;
 import dev.gtflow.server.identity.HostMarker;
 import dev.gtflow.server.identity.IdentityService;
 import dev.gtflow.server.inspect.StateService;
+import dev.gtflow.server.relay.EntryNodePlugin;
 import dev.gtflow.server.relay.RelayPlugin;
 import dev.gtflow.server.status.SelfCheck;
 import dev.gtflow.server.status.StatusCollector;
@@ -131,6 +132,7 @@ public final class Node {
                 new SourceSamplePlugin(services),
                 new SinkPlugin(services, settings.sink()),
                 new BookmarkPlugin(messenger, environment.getMemoryBudget()),
+                new EntryNodePlugin(services),
                 new RelayPlugin(
                     connection,
                     cluster,

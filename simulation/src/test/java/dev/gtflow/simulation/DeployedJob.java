@@ -14,10 +14,12 @@ import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.admin.ChangeJob;
+import dev.gtflow.protocol.admin.ChangeNode;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.JobSummary;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
@@ -165,15 +167,32 @@ final class DeployedJob {
   }
 
   /** Submits records as a node does for an HTTP request. */
+  Peer getProducerAddress(String sourceName) {
+    return producerProcesses.get(sourceName).getNetwork().getLocalPeer();
+  }
+
+  CompletableFuture<Void> startRemoval(String nodeId) {
+    return admin.changeNode(nodeId, ChangeNode.Action.REMOVE, TIMEOUT);
+  }
+
   CompletableFuture<Long> postRecords(String sourceName, NumberedRecords records) {
-    ClusterConnection connection = cluster.getNodes().get(0).getNode().getConnection();
+    return postRecords(0, sourceName, "http", records);
+  }
+
+  CompletableFuture<Long> postRecords(
+      int nodeIndex, String sourceName, String producerId, NumberedRecords records) {
+    ClusterConnection connection = cluster.getNodes().get(nodeIndex).getNode().getConnection();
     return CompletableFuture.supplyAsync(
             () -> connection.watchRoutes(NAME), connection.getLoop()::execute)
         .thenCompose(routes -> routes.whenResolved())
         .thenCompose(
             routes ->
                 RelayClient.submitRecords(
-                    routes, routes.getSource(sourceName), "http", records, /* isReplay= */ false));
+                    routes,
+                    routes.getSource(sourceName),
+                    producerId,
+                    records,
+                    /* isReplay= */ false));
   }
 
   <T> List<T> readSink(String sinkName, Codec<T> codec) {

@@ -21,7 +21,6 @@ import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.server.relay.NumberedRecords;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
-import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -141,36 +140,6 @@ class IdleTimeoutTest {
     simulator.runFor(IDLE_TIMEOUT.multipliedBy(4));
 
     assertThat(job.readSink("out", Codecs.LONG)).containsExactly(2L);
-  }
-
-  @Test
-  @KnownIssue(
-      title = "A pause above 20 s hides HTTP requests from idle timers",
-      failurePattern = "\\[1L, 1L\\]")
-  void aWindowStaysOpenHoweverLongAPausedNodeHoldsAnHttpRequest() {
-    DeployedJob job = deployJob(this::defineWindows, /* isFused= */ true);
-    SimulatedProcess node = job.getCluster().getNodes().get(0).getProcess();
-    postLine(job, 0);
-
-    node.pause();
-    CompletableFuture<Long> response = job.postRecords("in", createBody(1));
-    simulator.runFor(Duration.ofSeconds(40));
-    node.resume();
-    simulator.await(response, DeployedJob.TIMEOUT);
-    simulator.runFor(IDLE_TIMEOUT.multipliedBy(4));
-
-    assertThat(job.readSink("out", Codecs.LONG)).containsExactly(2L);
-  }
-
-  @Test
-  void aWindowOfAnHttpProducerClosesWithin30SecondsOfANodeFailure() {
-    DeployedJob job = deployJob(this::defineWindows, /* isFused= */ true);
-    postLine(job, 0);
-
-    job.getCluster().getNodes().get(0).getProcess().losePower();
-    simulator.runFor(Duration.ofSeconds(28));
-
-    assertThat(job.readSink("out", Codecs.LONG)).containsExactly(1L);
   }
 
   @ParameterizedTest

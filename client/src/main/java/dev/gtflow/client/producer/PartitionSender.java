@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.ingest.BatchBundle;
 import dev.gtflow.protocol.ingest.ProduceBatch;
 import dev.gtflow.protocol.ingest.ProduceStatus;
@@ -24,6 +25,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,6 +102,7 @@ final class PartitionSender {
   private int attempt;
 
   private @Nullable Cancellable backoffTimer;
+  private long lastStatusNanos = Network.NEVER;
   private long lastContactNanos;
   private long probeIntervalNanos = MIN_PROBE_INTERVAL_NANOS;
   private boolean isProbeUnanswered;
@@ -223,6 +226,15 @@ final class PartitionSender {
     }
   }
 
+  /** Returns the wait of the unacknowledged records, if the task may know nothing of them. */
+  Optional<WaitingInputReporter.Wait> findUnansweredWait() {
+    long ageNanos = appendTimes.getAgeNanos(loop.nowNanos());
+    long silenceNanos = Math.min(ageNanos, loop.nowNanos() - lastStatusNanos);
+    return Optional.ofNullable(proxy == null ? address : proxy)
+        .filter(node -> silenceNanos >= ProduceBatch.BLOCK_REPORT_DELAY.toNanos())
+        .map(node -> new WaitingInputReporter.Wait(getTask(), node, ageNanos));
+  }
+
   /** Finds out at once what was lost with the connection to {@code node}. */
   void probeAfterDisconnect(Peer node) {
     if (proxy == null
@@ -236,6 +248,7 @@ final class PartitionSender {
 
   /** Applies a status, or throws the {@link RequestException} that ends the producer. */
   void handleStatus(ProduceStatus status) {
+    lastStatusNanos = loop.nowNanos();
     probeStartNanos = loop.nowNanos();
     if (status.code() == ProduceStatus.Code.UNAVAILABLE) {
       session.routes.refreshRoutes();

@@ -27,6 +27,7 @@ final class SenderGroup {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(250);
 
   private final ProducerSession session;
+  private final WaitingInputReporter waitReporter;
   private final EventLoop loop;
   private final Executor guard;
   private final Consumer<PartitionSender> progressListener;
@@ -48,6 +49,7 @@ final class SenderGroup {
     this.session = session;
     this.guard = guard;
     this.progressListener = progressListener;
+    waitReporter = new WaitingInputReporter(session);
     loop = session.connection.getLoop();
     subscriptions.add(
         session.connection.addStatusListener(
@@ -171,6 +173,7 @@ final class SenderGroup {
           isTickScheduled = false;
           senders.values().forEach(PartitionSender::probeIfSilent);
           reportBlockIfDue();
+          waitReporter.reportIfDue(senders.values());
           scheduleTick();
         });
   }

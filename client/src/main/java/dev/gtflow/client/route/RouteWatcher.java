@@ -184,6 +184,10 @@ public final class RouteWatcher {
     return getEndpoint(getEndpoints().sinks(), "sink", name, ReadRequest.UNKNOWN_SINK);
   }
 
+  public boolean hasIdleTimers() {
+    return getEndpoints().hasIdleTimers();
+  }
+
   public List<JobEndpoints.SchemaChange> listSchemaChanges(String sinkName) {
     return getEndpoints().schemaChanges().stream()
         .filter(change -> change.sinkName().equals(sinkName))

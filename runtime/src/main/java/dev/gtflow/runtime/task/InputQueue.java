@@ -1,8 +1,10 @@
 package dev.gtflow.runtime.task;
 
 import dev.gtflow.protocol.wire.Bytes;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 
 /**
  * The record batches waiting for one input of the operator chain, in arrival order. The submitter
@@ -45,6 +47,9 @@ public interface InputQueue {
    * Sets a listener that gets records, and the count of those at their start that are processed.
    */
   void setProcessedListener(ObjIntConsumer<Bytes> listener);
+
+  /** Sets a check that each poll of the watermark awaits. False is an interruption of the input. */
+  default void setPathCheck(Supplier<CompletableFuture<Boolean>> check) {}
 
   /** Returns the number of submitted bytes that are not yet processed. */
   long getQueuedBytes();

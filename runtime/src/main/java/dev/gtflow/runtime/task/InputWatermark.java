@@ -103,6 +103,11 @@ public final class InputWatermark implements TaskComponent {
     interruptionNanos = nowNanos();
   }
 
+  /** Notes that a producer has had records for this task for {@code waitNanos}. */
+  public void recordWait(long waitNanos) {
+    sourceQueues.forEach(queue -> queue.reportBlockedProducer(waitNanos));
+  }
+
   /** Records an interruption if something that was due at {@code dueNanos} is long overdue. */
   void checkDelay(long dueNanos) {
     if (nowNanos() - dueNanos > getStallThresholdNanos()) {
@@ -157,6 +162,7 @@ public final class InputWatermark implements TaskComponent {
     // A task that is cut off or superseded gets no input, although its keys may be active.
     poll =
         task.confirmOwnership()
+            .thenCompose(ignored -> TaskLoop.awaitAll(sourceQueues, SourceQueue::checkPath))
             .thenCompose(ignored -> task.getLoop().callMainLoop(() -> host.askSenders(requests)))
             .thenAccept(answers -> finishPoll(startNanos, answers));
   }

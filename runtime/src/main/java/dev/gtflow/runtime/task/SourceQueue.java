@@ -6,9 +6,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 
 /** Tracks how long a source's input waits, at its producers and in its queue. */
 final class SourceQueue implements InputQueue {
@@ -32,6 +34,8 @@ final class SourceQueue implements InputQueue {
   private final Deque<Report> reports = new ArrayDeque<>();
 
   private LongSupplier unreportedWaitNanos = () -> 0;
+  private Supplier<CompletableFuture<Boolean>> pathCheck =
+      () -> CompletableFuture.completedFuture(true);
   private long lastProgressNanos;
   private long lastStallEndNanos = Long.MIN_VALUE;
   private final LongSupplier stallThresholdNanos;
@@ -99,6 +103,11 @@ final class SourceQueue implements InputQueue {
   }
 
   @Override
+  public void setPathCheck(Supplier<CompletableFuture<Boolean>> check) {
+    pathCheck = check;
+  }
+
+  @Override
   public void setProcessedListener(ObjIntConsumer<Bytes> listener) {
     batches.setProcessedListener(listener);
   }
@@ -106,6 +115,18 @@ final class SourceQueue implements InputQueue {
   @Override
   public long getQueuedBytes() {
     return batches.getQueuedBytes();
+  }
+
+  /** Records an interruption unless input can reach this queue. */
+  CompletableFuture<Void> checkPath() {
+    return pathCheck
+        .get()
+        .thenAccept(
+            isOpen -> {
+              if (!isOpen) {
+                lastStallEndNanos = clock.getAsLong();
+              }
+            });
   }
 
   /** Returns a time before which all input that producers had is processed. */

@@ -76,11 +76,15 @@ public final class RelayPlugin implements TaskPlugin {
         .serve(
             RelayRequest.class,
             Permission.NODE,
-            (sender, request) ->
-                router.call(
-                    request.partition().task(),
-                    Relay.class,
-                    relay -> relay.handleRequest(request)));
+            (sender, request) -> {
+              String producerName = request.partition().sourceName() + "/" + request.producerId();
+              router.execute(
+                  request.partition().task(),
+                  EntryNodes.class,
+                  nodes -> nodes.recordRequest(sender, producerName));
+              return router.call(
+                  request.partition().task(), Relay.class, relay -> relay.handleRequest(request));
+            });
   }
 
   @Override

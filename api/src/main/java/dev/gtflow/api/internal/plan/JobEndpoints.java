@@ -6,6 +6,7 @@ import dev.gtflow.api.internal.graph.KeySpec;
 import dev.gtflow.api.internal.graph.SourceKeyRule;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
+import dev.gtflow.api.internal.graph.StateSpec;
 import dev.gtflow.api.internal.graph.TypedSources;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +21,8 @@ public record JobEndpoints(
     List<Endpoint> sinks,
     List<JobOrigin> origins,
     List<SchemaChange> schemaChanges,
-    int firstProducerGroupId) {
+    int firstProducerGroupId,
+    boolean hasIdleTimers) {
   /** What one migration did to a sink, or to the class names of a source. */
   public record SchemaChange(String sinkName, Migration migration, Schema from, Schema to) {}
 
@@ -79,7 +81,10 @@ public record JobEndpoints(
         listEndpoints(definition, StageKind.SINK, history),
         definition.origins(),
         schemaChanges,
-        definition.firstProducerGroupId());
+        definition.firstProducerGroupId(),
+        plan.graph().stages().stream()
+            .flatMap(stage -> stage.states().stream())
+            .anyMatch(state -> state.kind() == StateSpec.Kind.IDLE_TIMER));
   }
 
   private static List<Endpoint> listEndpoints(
