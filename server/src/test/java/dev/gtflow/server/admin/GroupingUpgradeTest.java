@@ -18,6 +18,7 @@ import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.runtime.spec.TaskSettings;
+import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -130,6 +131,18 @@ class GroupingUpgradeTest {
   }
 
   @Test
+  @KnownIssue(
+      title = "An operator that changes a few unsampled keys passes an upgrade",
+      failurePattern = "Expecting code to raise a throwable")
+  void refusesAnOperatorThatChangesOneUnsampledKey() {
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+    IntStream.range(0, 20).forEach(round -> sendLines());
+    cluster.awaitResult(cluster.sendLines("t1,c1 "));
+
+    assertRefusal(createOptions(Map.of("parserStrips", "true")), "--allow-regrouping");
+  }
+
+  @Test
   void aSampleRefutesTheStatement() {
     deployAndSend(Map.of("windows", "tumbling"));
 
@@ -155,6 +168,7 @@ class GroupingUpgradeTest {
   private void defineJob(Pipeline pipeline, JobParameters parameters) {
     String changedName = parameters.getString("upperCaseIn", "");
     boolean stripsKeys = parameters.getBoolean("stripsKeys", false);
+    boolean parserStrips = parameters.getBoolean("parserStrips", false);
     long billedTripNumber = parameters.getLong("billedTripNumber", 1);
     String windowKind = parameters.getString("windows", "");
     Duration size = Duration.ofMinutes(parameters.getLong("windowMinutes", 60));
@@ -182,7 +196,8 @@ class GroupingUpgradeTest {
               var lines = context.getEmitter(LINES);
               return line -> {
                 parsedLines.add(line.toString());
-                lines.emit(convertCustomer(changedName, "parse", line.toString()));
+                String text = parserStrips ? line.toString().strip() : line.toString();
+                lines.emit(convertCustomer(changedName, "parse", text));
               };
             },
             LINES)
