@@ -16,12 +16,17 @@ import org.jspecify.annotations.Nullable;
  * only one thread may use it.
  */
 final class UncachedDisk extends ReadOnlyDisk {
-  private static final int BUFFER_BYTES = 128 << 10;
+  private static final int BUFFER_BYTES = 1 << 20;
+  private static final int RANDOM_READ_BYTES = 128 << 10;
+
+  /** A read that starts within this distance after the previous one continues a scan. */
+  private static final int MAX_SCAN_GAP_BYTES = 256 << 10;
 
   private final ByteBuffer buffer =
       ByteBuffer.allocateDirect(BUFFER_BYTES + PAGE_BYTES).alignedSlice(PAGE_BYTES);
   private @Nullable FileChannel bufferedChannel;
   private long bufferPosition;
+  private int readBytes = RANDOM_READ_BYTES;
 
   UncachedDisk(DirectoryDisk disk) {
     super(disk);
@@ -55,12 +60,17 @@ final class UncachedDisk extends ReadOnlyDisk {
     if (!channel.equals(bufferedChannel)
         || position < bufferPosition
         || position >= bufferPosition + buffer.limit()) {
+      // Most of the CPU time is spent for each request to the device, not for each byte.
+      boolean isScan =
+          position >= bufferPosition && position < bufferPosition + readBytes + MAX_SCAN_GAP_BYTES;
+      readBytes = isScan ? Math.min(BUFFER_BYTES, 4 * readBytes) : RANDOM_READ_BYTES;
       bufferedChannel = null;
       bufferPosition = position - position % PAGE_BYTES;
       try {
-        channel.read(buffer.clear(), bufferPosition);
+        channel.read(buffer.clear().limit(readBytes), bufferPosition);
       } catch (IOException e) {
         // The bad sector may be beyond the requested bytes.
+        readBytes = PAGE_BYTES;
         channel.read(buffer.clear().limit(PAGE_BYTES), bufferPosition);
       }
       buffer.flip();

@@ -154,7 +154,7 @@ class FileDiskTest {
   void cachedAndUncachedAccessesToOneFileAgree() throws IOException {
     int pageBytes = DiskFile.PAGE_BYTES;
     Random random = new Random(1);
-    byte[] expected = new byte[80 * pageBytes + 100];
+    byte[] expected = new byte[800 * pageBytes + 100];
     ByteBuffer aligned = ByteBuffer.allocateDirect(9 * pageBytes).alignedSlice(pageBytes);
     try (FileDisk disk = new FileDisk(root);
         DiskFile file = disk.open("file")) {
@@ -163,7 +163,7 @@ class FileDiskTest {
       for (int step = 0; step < 100; step++) {
         byte[] pages = new byte[random.nextInt(1, 8) * pageBytes];
         random.nextBytes(pages);
-        int position = random.nextInt(72) * pageBytes;
+        int position = random.nextInt(792) * pageBytes;
         System.arraycopy(pages, 0, expected, position, pages.length);
         if (random.nextBoolean()) {
           file.writeUncached(position, aligned.clear().put(pages).flip());

@@ -49,17 +49,31 @@ final class FileScanner implements Closeable {
     return batches;
   }
 
+  /**
+   * Returns the total length of the batches in which every copy of the header and the metadata is
+   * intact. It reads the file once, in ascending order.
+   */
+  long countIntactBytes() throws IOException {
+    long byteCount = 0;
+    for (StoredBatch batch = findBatch(0); batch != null; batch = findBatch(batch.getEndOffset())) {
+      byteCount += hasIntactMetadata(batch) ? batch.header().batchLength() : 0;
+    }
+    return byteCount;
+  }
+
   /** Returns whether every copy of the batch's header and metadata is intact. */
-  boolean hasIntactMetadata(StoredBatch batch) throws IOException {
+  private boolean hasIntactMetadata(StoredBatch batch) throws IOException {
     BatchHeader header = batch.header();
+    if (!header.equals(readHeader(batch.offset()))) {
+      return false;
+    }
     for (long start : listMetadataStarts(header)) {
       if (readMetadata(header, batch.offset(), start) == null) {
         return false;
       }
     }
-    return header.equals(readHeader(batch.offset()))
-        && (header.format() == FileFormat.V1
-            || header.equals(readSecondHeader(batch.getEndOffset())));
+    return header.format() == FileFormat.V1
+        || header.equals(readSecondHeader(batch.getEndOffset()));
   }
 
   /** Returns whether the write of the journal's last batch was interrupted. */

@@ -110,11 +110,7 @@ final class Scrubber {
 
   private boolean hasIntactMetadata(FileSummary summary) throws IOException {
     try (FileScanner file = new FileScanner(directory, summary.id(), summary.length(), false)) {
-      long intactLength = 0;
-      for (StoredBatch batch : file.scanBatches()) {
-        intactLength += file.hasIntactMetadata(batch) ? batch.header().batchLength() : 0;
-      }
-      return intactLength == summary.length();
+      return file.countIntactBytes() == summary.length();
     }
   }
 
