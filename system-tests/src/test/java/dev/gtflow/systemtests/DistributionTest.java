@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Uses the installed commands as an operator would, on a local cluster with TLS. */
 class DistributionTest {
@@ -58,6 +60,32 @@ class DistributionTest {
 
     assertThat(result.output()).matches("gtflow [0-9]+\\..*\n");
     assertThat(result.errors()).contains("[warning]", "-XX:+PrintCommandLineFlags");
+  }
+
+  /** G1's young generation has only a minimum, which leaves its maximum out of the flags. */
+  @ParameterizedTest
+  @CsvSource({
+    "-XX:MaxRAM=1g -XX:ActiveProcessorCount=32, Serial, 128",
+    "-Xmx3g -XX:ActiveProcessorCount=1, Serial, 128",
+    "-Xmx3g -XX:ActiveProcessorCount=4, Serial, 256",
+    "-Xmx3g -XX:ActiveProcessorCount=32, Serial, 614",
+    "-Xmx8g -XX:ActiveProcessorCount=32 -XX:+UseSerialGC, Serial, 768",
+    "-XX:MaxRAM=16g -XX:ActiveProcessorCount=32, G1, 128"
+  })
+  void sizesHeapOfNodeFromItsCoresAndMemory(String options, String collector, long youngMib)
+      throws Exception {
+    Result result =
+        product.runProcess(
+            List.of(
+                "env",
+                "GTFLOW_JAVA_OPTIONS=" + options + " -XX:+PrintCommandLineFlags",
+                "gtflow/bin/gtflow",
+                "node",
+                "--help"));
+
+    assertThat(result.output())
+        .contains("-XX:+Use" + collector + "GC", "-XX:NewSize=" + (youngMib << 20));
+    assertThat(result.output().contains("-XX:MaxNewSize=")).isEqualTo(collector.equals("Serial"));
   }
 
   @Test

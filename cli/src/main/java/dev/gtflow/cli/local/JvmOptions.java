@@ -26,6 +26,7 @@ final class JvmOptions {
   /** The serial collector is faster, but beyond this its pauses can exceed the failure timeout. */
   private static final long MAX_SERIAL_HEAP_MIB = 4096;
 
+  private static final String G1 = "-XX:+UseG1GC";
   private static final Pattern MAX_HEAP_OPTION = Pattern.compile("-Xmx([0-9]{1,9})([gGmM])");
 
   private static final List<String> COMMON =
@@ -79,7 +80,11 @@ final class JvmOptions {
     }
     // The JVM refuses to start with two collectors.
     if (overrides.stream().noneMatch(JvmOptions::selectsCollector)) {
-      options.add(hasLargeHeap(overrides) ? "-XX:+UseG1GC" : "-XX:+UseSerialGC");
+      options.add(hasLargeHeap(overrides) ? G1 : "-XX:+UseSerialGC");
+    }
+    if (options.contains(G1) || overrides.contains(G1)) {
+      // G1 enlarges a young generation that has only a minimum. See journal/young-generation.md.
+      options.replaceAll(option -> option.replaceFirst("^-Xmn", "-XX:NewSize="));
     }
     options.addAll(overrides);
     return options;

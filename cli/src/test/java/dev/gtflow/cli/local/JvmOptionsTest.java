@@ -35,6 +35,7 @@ class JvmOptionsTest {
   @Test
   void theLastHeapLimitSelectsTheCollector() {
     assertThat(JvmOptions.selectOptions(NodeRole.SERVER, 3, List.of("-Xmx1g", "-Xmx8g")))
+        .noneMatch(option -> option.startsWith("-Xmn"))
         .contains("-XX:+UseG1GC")
         .doesNotContain("-XX:+UseSerialGC");
     assertThat(JvmOptions.selectOptions(NodeRole.SERVER, 3, List.of("-Xmx8g", "-Xmx4096m")))
