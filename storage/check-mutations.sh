@@ -64,6 +64,11 @@ check_mutation copy_is_published_early SegmentCopy \
 check_mutation member_deletes_its_shards ShardRetention \
   'findMemberIndex(segment).isEmpty()' 'true'
 
+check_mutation placeholder_ignores_seal ShardServer \
+  'if (rejectStaleEpoch(append.segment(), append.marks())) {' 'if (false) {'
+check_mutation placeholder_is_dropped_early ShardIndex \
+  'removeEntriesBelow(log, marks.durableIndex());' 'removeEntriesBelow(log, Long.MAX_VALUE);'
+
 # Random faults seldom wipe a sealed member while the superseded owner still appends to it, and
 # witnesses also expose a dropped last batch.
 run_seeds() {

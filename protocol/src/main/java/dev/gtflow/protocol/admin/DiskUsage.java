@@ -8,7 +8,7 @@ import java.util.Map;
  *
  * @param totalBytes the capacity of the file system; 0 for a worker or a node that does not answer
  * @param checkpointBytes the shards of checkpoints and jars
- * @param historyBytes the shards of all sinks
+ * @param historyBytes the shards of all sinks and of all runs of state
  * @param historyBytesByJob the same, by job name
  * @param corruptSegmentCount the segments with unreadable shards that await repair
  * @param corruptionCount the findings of corruption since the process started, repaired or not

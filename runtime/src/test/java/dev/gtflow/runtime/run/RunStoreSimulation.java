@@ -157,6 +157,12 @@ final class RunStoreSimulation {
     long start = parents.get(0).store.getRange().start();
     long end = parents.get(parents.size() - 1).store.getRange().end();
     long middle = (start + end) / 2;
+    // A parent's next owner must keep the pin too.
+    for (int i = 0; i < parents.size(); i++) {
+      if (random.nextBoolean()) {
+        takeOver(index + i);
+      }
+    }
     formerTasks.addAll(parents);
     parents.clear();
     List<HashRange> ranges =

@@ -72,7 +72,7 @@ final class DiskMonitor {
             || space.freeBytes() < WARNING_RESERVE_COUNT * settings.reservedDiskBytes();
     return isShort && space.totalBytes() > 0
         ? Optional.of(
-            "disk is filling up: %s are free, and sinks hold %s; add space, shorten the retention or trim sinks"
+            "disk is filling up: %s are free, and sinks and state hold %s; add space, shorten the retention or trim sinks"
                 .formatted(
                     DiskUsage.formatBytes(space.freeBytes()),
                     DiskUsage.formatBytes(outputs.sumLiveBytes())))

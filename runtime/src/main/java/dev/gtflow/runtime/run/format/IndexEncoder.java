@@ -17,12 +17,14 @@ final class IndexEncoder {
     return children.getSize();
   }
 
-  void addChild(Separator separator, long offset, int length) {
+  /** Only a data page has {@link SubkeyBounds}. */
+  void addChild(Separator separator, long offset, int length, Bytes subkeyBounds) {
     children.writeVarLong(separator.hash() - hash);
     children.writeVarLong(offset - endOffset);
     children.writeVarInt(length);
     children.writeBytes(separator.key());
     children.writeBytes(separator.position());
+    children.writeBytes(subkeyBounds);
     childCount++;
     hash = separator.hash();
     endOffset = offset + length;

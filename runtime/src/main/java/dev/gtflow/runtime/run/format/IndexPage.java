@@ -11,20 +11,23 @@ import java.util.Arrays;
  * the earlier children and not above any of its own. It is only a hash where that suffices.
  */
 public final class IndexPage {
-  /** The headers of this object and of its seven arrays. */
-  private static final int HEADER_BYTES = 160;
+  /** The headers of this object and of its eight arrays. */
+  private static final int HEADER_BYTES = 176;
 
-  private static final int BYTES_PER_CHILD = 4 * Integer.BYTES + Long.BYTES;
+  private static final int BYTES_PER_CHILD = 5 * Integer.BYTES + Long.BYTES;
 
   private final int[] hashes;
   private final long[] offsets;
   private final int[] lengths;
 
-  /** The separators' keys and positions, and the end of each in that array. */
+  /**
+   * Each child's separator key and position and its {@link SubkeyBounds}, and the ends of those.
+   */
   private final byte[] separators;
 
   private final int[] keyEnds;
   private final int[] positionEnds;
+  private final int[] boundsEnds;
   private final long[] filterWords;
 
   /** Decodes a verified page, and retains none of its bytes. */
@@ -36,6 +39,7 @@ public final class IndexPage {
     lengths = new int[childCount];
     keyEnds = new int[childCount];
     positionEnds = new int[childCount];
+    boundsEnds = new int[childCount];
     WireWriter separatorBytes = new WireWriter();
     long hash = 0;
     long offset = 0;
@@ -49,6 +53,8 @@ public final class IndexPage {
       keyEnds[i] = separatorBytes.getSize();
       separatorBytes.writeRaw(reader.readBytes());
       positionEnds[i] = separatorBytes.getSize();
+      separatorBytes.writeRaw(reader.readBytes());
+      boundsEnds[i] = separatorBytes.getSize();
     }
     separators = separatorBytes.toBytes().toArray();
     filterWords = new long[reader.getRemaining() / Long.BYTES];
@@ -79,6 +85,13 @@ public final class IndexPage {
     return KeyFilter.mayContain(filterWords, fingerprint);
   }
 
+  /** Returns false if a data page says nothing about {@code position}, which must have a subkey. */
+  public boolean mayMentionSubkey(int child, long fingerprint, Position position) {
+    Bytes summaries =
+        new Bytes(separators, positionEnds[child], boundsEnds[child] - positionEnds[child]);
+    return SubkeyBounds.mayMention(summaries, fingerprint, position);
+  }
+
   /**
    * Returns the last child whose separator is not above {@code target}, or else the first. If the
    * run has any record of the target's key, this child has one, and it has the last that is not
@@ -103,7 +116,7 @@ public final class IndexPage {
     int order =
         Arrays.compareUnsigned(
             separators,
-            positionEnds[child - 1],
+            boundsEnds[child - 1],
             keyEnds[child],
             key.array(),
             key.offset(),

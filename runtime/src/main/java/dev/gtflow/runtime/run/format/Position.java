@@ -55,6 +55,15 @@ public final class Position {
     return new Bytes(bytes, COLUMN_BYTES, length - COLUMN_BYTES);
   }
 
+  /**
+   * Returns the subkey's first eight bytes, padded with zeros. Its unsigned order is the subkeys'.
+   */
+  long getSubkeyPrefix() {
+    long prefix = Long.reverseBytes((long) PageLayout.LONG.get(bytes, COLUMN_BYTES));
+    int subkeyLength = length - COLUMN_BYTES;
+    return subkeyLength >= Long.BYTES ? prefix : prefix & ~(-1L >>> (Byte.SIZE * subkeyLength));
+  }
+
   public int compareWith(Position other) {
     int index = countSharedBytes(other);
     return index == length || index == other.length

@@ -27,6 +27,7 @@ public final class RunEncoder {
   private final int pageBytes;
   private final ChunkWriter output;
   private final PageEncoder page = new PageEncoder();
+  private final SubkeyBounds subkeyBounds = new SubkeyBounds();
   private final IndexEncoder partitionIndex = new IndexEncoder();
   private final IndexEncoder topIndex = new IndexEncoder();
   private Separator pageSeparator = FIRST_SEPARATOR;
@@ -84,6 +85,7 @@ public final class RunEncoder {
     preparePage(position);
     int start = page.getSize();
     page.addRecord(position, attributes, expiry, value, offset, length);
+    subkeyBounds.addRecord(position, RecordKind.PUT, covers);
     isCovering = covers;
     ColumnSummary.Builder column = getColumn(position.getColumn());
     column.putCount++;
@@ -105,6 +107,7 @@ public final class RunEncoder {
     if (count > 0) {
       int length = source.getRecordEnd() - start;
       page.addEncodedRecords(source.getPageArray(), start, length, source.getPosition());
+      subkeyBounds.addRecord(source.getPosition(), RecordKind.PUT, isCovering);
       ColumnSummary.Builder column = getColumn(source.getPosition().getColumn());
       column.putCount += count;
       column.byteCount += length;
@@ -159,6 +162,7 @@ public final class RunEncoder {
     int start = page.getSize();
     long attributes = kind.ordinal() | (covers ? PageLayout.COVERS : 0);
     page.addRecord(position, attributes, NO_EXPIRY, key, 0, 0);
+    subkeyBounds.addRecord(position, kind, covers);
     isCovering = covers;
     ColumnSummary.Builder column = getColumn(position.getColumn());
     column.byteCount += page.getSize() - start;
@@ -193,6 +197,7 @@ public final class RunEncoder {
   private void addKeyToPage() {
     page.startKey(hash, key, keyLength);
     long fingerprint = KeyFilter.computeFingerprint(hash, key, 0, keyLength);
+    subkeyBounds.startKey(fingerprint);
     if (fingerprintCount == 0 || fingerprints[fingerprintCount - 1] != fingerprint) {
       if (fingerprintCount == fingerprints.length) {
         fingerprints = Arrays.copyOf(fingerprints, 2 * fingerprintCount);
@@ -214,13 +219,16 @@ public final class RunEncoder {
   private void finishPage(boolean isKeyContinued) {
     long offset = output.getOffset();
     partitionIndex.addChild(
-        pageSeparator, offset, output.writePage(page.finishPage(isKeyContinued)));
+        pageSeparator,
+        offset,
+        output.writePage(page.finishPage(isKeyContinued)),
+        subkeyBounds.finishPage());
   }
 
   private void finishPartition() {
     long offset = output.getOffset();
     Bytes content = partitionIndex.finishPage(KeyFilter.buildWords(fingerprints, fingerprintCount));
-    topIndex.addChild(partitionSeparator, offset, output.writePage(content));
+    topIndex.addChild(partitionSeparator, offset, output.writePage(content), Bytes.EMPTY);
     fingerprintCount = 0;
   }
 

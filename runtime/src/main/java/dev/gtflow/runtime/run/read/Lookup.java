@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class Lookup {
   final Address address;
   final long fingerprint;
+  final boolean hasSubkey;
 
   /** The references below this index say nothing about the entry. */
   int referenceIndex;
@@ -23,6 +24,7 @@ public final class Lookup {
   /** {@code key} must not change until the look-up has ended. */
   public Lookup(int routingHash, Bytes key, int column, Bytes subkey) {
     address = new Address(Integer.toUnsignedLong(routingHash), key, new Position(column, subkey));
+    hasSubkey = !subkey.isEmpty();
     fingerprint =
         KeyFilter.computeFingerprint(address.hash(), key.array(), key.offset(), key.length());
   }

@@ -132,9 +132,7 @@ public final class RunReader {
 
   private boolean tryResolve(Lookup lookup) {
     int hash = (int) lookup.address.hash();
-    // A filter knows only keys. Every run that has the key may lack a subkey, so all are read at
-    // once, whereas an entry without a subkey is normally in the newest of them.
-    boolean hasSubkey = !lookup.address.position().getSubkey().isEmpty();
+
     boolean isBlocked = false;
     for (int i = lookup.referenceIndex; i < references.size(); i++) {
       RunReference reference = references.get(i);
@@ -147,7 +145,10 @@ public final class RunReader {
       }
       isBlocked |= probe != Probe.UNMENTIONED;
       lookup.referenceIndex = isBlocked ? lookup.referenceIndex : i + 1;
-      if (probe == Probe.MISSING_DATA && !hasSubkey) {
+      // The newest run of a key normally has its entry without a subkey. Runs whose bounds include
+      // a
+      // subkey may well lack it, so those are read at once.
+      if (probe == Probe.MISSING_DATA && !lookup.hasSubkey) {
         break;
       }
     }
@@ -165,7 +166,12 @@ public final class RunReader {
     if (!partition.mayContainKey(lookup.fingerprint)) {
       return Probe.UNMENTIONED;
     }
-    Bytes page = source.tryGetDataPage(run, partition, partition.findChild(lookup.address));
+    int pageIndex = partition.findChild(lookup.address);
+    if (lookup.hasSubkey
+        && !partition.mayMentionSubkey(pageIndex, lookup.fingerprint, lookup.address.position())) {
+      return Probe.UNMENTIONED;
+    }
+    Bytes page = source.tryGetDataPage(run, partition, pageIndex);
     return page == null || isPrefetch ? Probe.MISSING_DATA : searchPage(page, lookup);
   }
 

@@ -1,0 +1,133 @@
+package dev.gtflow.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.simulator.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** Five servers, so that an entry has two data shards, on the first two members. */
+class RangeReadTest {
+  private static final int ENTRY_BYTES = 20_000;
+  private static final LogId LOG_ID = new LogId(new TaskId(1, 0, 0), LogId.Kind.STATE, "0");
+
+  private final TestCluster cluster = TestCluster.startCluster(1, 5, TestCluster.SMALL_FILES);
+  private final TestServer owner = cluster.servers.get(4);
+  private final Bytes entry = Bytes.wrap(new byte[ENTRY_BYTES]);
+  private final Log log =
+      cluster.awaitResult(
+          owner.openLog(
+              LOG_ID, cluster.controller.assignTask(LOG_ID.task(), owner.getId()), () -> {}));
+
+  RangeReadTest() {
+    cluster.simulator.createRandom().nextBytes(entry.array());
+    cluster.awaitResult(log.append(entry));
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void readsARangeFromTheOneMemberThatHasIt() {
+    assertThat(readRange(owner, 12_000, 100, false)).isEqualTo(entry.slice(12_000, 100));
+
+    assertThat(cluster.servers)
+        .filteredOn(server -> countReadBytes(server) > 0)
+        .containsExactly(getMember(1));
+    assertThat(countReadBytes(getMember(1))).isEqualTo(100);
+  }
+
+  @Test
+  void readsALocalRangeWithoutTheNetwork() {
+    cluster.simulator.getNetwork().isolate(getMember(0).getPeer());
+
+    assertThat(readRange(getMember(0), 3, 100, false)).isEqualTo(entry.slice(3, 100));
+  }
+
+  @Test
+  void joinsARangeThatSpansShards() {
+    assertThat(readRange(owner, 9_001, 10_999, false)).isEqualTo(entry.slice(9_001, 10_999));
+  }
+
+  @Test
+  void rebuildsOnlyTheRangeWhileItsMemberHangs() {
+    getMember(1).getDisk().hangFor(Duration.ofSeconds(20));
+    long startNanos = cluster.simulator.nowNanos();
+    assertThat(readRange(owner, 19_901, 99, false)).isEqualTo(entry.slice(19_901, 99));
+    assertThat(cluster.simulator.nowNanos() - startNanos)
+        .isLessThan(TimeUnit.MILLISECONDS.toNanos(200));
+
+    startNanos = cluster.simulator.nowNanos();
+    assertThat(readRange(owner, 10_000, 8, false)).isEqualTo(entry.slice(10_000, 8));
+    assertThat(cluster.simulator.nowNanos() - startNanos)
+        .isLessThan(TimeUnit.MILLISECONDS.toNanos(20));
+    assertThat(cluster.servers).allMatch(server -> countReadBytes(server) < 200);
+  }
+
+  @Test
+  void aVerifiedReadAvoidsAndRepairsACorruptShard() {
+    cluster.awaitResult(log.append(entry));
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    SimulatedDisk disk = getMember(0).getDisk();
+    disk.flipBit(
+        disk.listAllFiles().stream()
+            .filter(path -> path.endsWith(".extent"))
+            .findFirst()
+            .orElseThrow(),
+        8192 + 50);
+    assertThat(readRange(owner, 0, 100, false)).isNotEqualTo(entry.slice(0, 100));
+
+    assertThat(readRange(owner, 0, 100, true)).isEqualTo(entry.slice(0, 100));
+
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+    assertThat(readRange(owner, 0, 100, false)).isEqualTo(entry.slice(0, 100));
+  }
+
+  @Test
+  void writesAShardOnceAndFreesItAfterATrim() {
+    SimulatedDisk disk = getMember(0).getDisk();
+    long writtenBytes = disk.getWrittenByteCount();
+    for (int index = 0; index < 600; index++) {
+      log.append(entry);
+    }
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+    assertThat(disk.getWrittenByteCount() - writtenBytes)
+        .isBetween(300L * ENTRY_BYTES, 330L * ENTRY_BYTES);
+
+    log.trim(log.getEndIndex());
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(getMember(0).getStorage().getDiskUsage().historyBytes()).isLessThan(1 << 20);
+  }
+
+  private TestServer getMember(int index) {
+    String nodeId =
+        cluster.controller.getSegmentList(LOG_ID).segments().get(0).members().get(index).nodeId();
+    return cluster.servers.stream()
+        .filter(server -> server.getId().equals(nodeId))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Bytes readRange(TestServer reader, int offset, int length, boolean isVerified) {
+    CompletableFuture<List<Bytes>> result = new CompletableFuture<>();
+    reader
+        .getStorage()
+        .getLogService()
+        .getRangeReader()
+        .readRanges(
+            List.of(new EntryRange(LOG_ID, 0, ENTRY_BYTES, offset, length)),
+            isVerified,
+            () -> false,
+            result::complete);
+    return cluster.awaitResult(result).get(0);
+  }
+
+  private static long countReadBytes(TestServer server) {
+    return server.getMetrics().counter("gtflow_range_read_bytes_total", "").get();
+  }
+}
