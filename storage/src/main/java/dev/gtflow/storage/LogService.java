@@ -15,7 +15,6 @@ public interface LogService {
    */
   CompletableFuture<Log> open(LogId log, long epoch, Runnable onFenced);
 
-  /** Unlike the other methods, any thread may call this one. */
   RangeReader getRangeReader();
 
   /** Returns whether any owner has finished opening the log. */

@@ -49,7 +49,8 @@ public record NodeServices(
         new ChannelMemory(environment.getMemoryBudget(), cluster),
         new RunServices(
             environment,
-            logService.getRangeReader(),
+            (ranges, isVerified, isCancelled, callback) ->
+                logService.getRangeReader().readRanges(ranges, isVerified, isCancelled, callback),
             Runtime.getRuntime().maxMemory() / PAGE_CACHE_DIVISOR));
   }
 
