@@ -46,8 +46,9 @@ class LogTest {
     Log log = openLog(20);
     cluster.simulator.runFor(Duration.ofSeconds(2));
 
-    // A request and a reply for each other member: 43 of the old segment, and 63 of the new one.
-    assertThat(owner.getFrameCount() - initialFrameCount).isEqualTo(2 * (43 + 63));
+    // A request and a reply for each other member: 43 of the old segment, 63 of the new one, and 19
+    // for the prefetch.
+    assertThat(owner.getFrameCount() - initialFrameCount).isEqualTo(2 * (43 + 63 + 19));
     cluster.simulator.runFor(Duration.ofSeconds(6));
     assertThat(owner.getFrameCount() - initialFrameCount).isGreaterThanOrEqualTo(4 * (43 + 63));
     assertThat(readEntries(log)).isEqualTo(appendedEntries);
@@ -109,6 +110,22 @@ class LogTest {
     cluster.simulator.runFor(Duration.ofSeconds(3));
 
     assertThat(log.getDurableIndex()).isEqualTo(4);
+  }
+
+  @Test
+  void takeoverOfAWideStripeAwaitsNoStragglerAndReadsWhileItPublishes() {
+    cluster = TestCluster.startCluster(1, 90, TestCluster.SMALL_FILES);
+    appendEntries(openLog(0), 5);
+    cluster.controller.setDelay(() -> Duration.ofMillis(20).toNanos());
+    cluster.servers.subList(2, 6).forEach(server -> server.getProcess().pause());
+
+    long startNanos = cluster.simulator.nowNanos();
+    Log log = openLog(1);
+    assertThat(Duration.ofNanos(cluster.simulator.nowNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(200));
+
+    cluster.simulator.getNetwork().isolate(getServer(1).getPeer());
+    assertThat(readEntries(log)).isEqualTo(appendedEntries);
   }
 
   @Test

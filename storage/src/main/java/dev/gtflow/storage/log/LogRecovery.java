@@ -65,8 +65,9 @@ final class LogRecovery {
     publishedMarks = new LogMarks(epoch, segment.firstIndex(), segmentList.get(0).firstIndex(), 0);
     // Otherwise the replies will show that the tail has a write quorum, and needs no rewrite.
     boolean needsTail =
-        segment.members().stream().filter(context.selector()::isAvailable).count()
-            < segment.writeQuorum();
+        StripeShape.isWide(segment)
+            || segment.members().stream().filter(context.selector()::isAvailable).count()
+                < segment.writeQuorum();
     poll =
         new MarksPoll(
             context,
@@ -123,17 +124,25 @@ final class LogRecovery {
         .reduce(publishedMarks, LogMarks::mergeWith);
   }
 
-  // A quorum would suffice if no disk ever lost its latest writes undetected.
+  /**
+   * A quorum would suffice if no disk ever lost its latest writes undetected. The replies therefore
+   * must exceed it by as many members as are not awaited.
+   */
   private boolean isAwaitingUnsuspectedMember() {
-    return IntStream.range(0, segment.members().size())
-        .anyMatch(
-            index ->
-                !poll.hasReplied(index)
-                    && context.selector().isAvailable(segment.members().get(index))
-                    && !context
-                        .view()
-                        .getSlowNodes()
-                        .containsKey(segment.members().get(index).nodeId()));
+    int width = segment.members().size();
+    int stragglerCount = StripeShape.countStragglers(segment);
+    int marginCount =
+        poll.getReplies().size() - segment.dataShardCount() - (width - segment.writeQuorum());
+    return IntStream.range(0, width)
+        .filter(index -> !poll.hasReplied(index))
+        .mapToObj(segment.members()::get)
+        .filter(
+            member ->
+                context.selector().isAvailable(member)
+                    && !context.view().getSlowNodes().containsKey(member.nodeId()))
+        .skip(marginCount >= stragglerCount ? stragglerCount : 0)
+        .findAny()
+        .isPresent();
   }
 
   private void readTail(Result result) {

@@ -3,7 +3,6 @@ package dev.gtflow.storage.log;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.Segment;
-import dev.gtflow.protocol.cluster.StripeGroups;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -146,8 +145,8 @@ final class SegmentHealth {
    * has many spare shards. The wait differs between nodes by up to a factor of 2.
    */
   private long getAuditDelayNanos(Segment segment) {
-    int width = segment.members().size();
-    long minNanos = width < StripeGroups.BASE_MAX_WIDTH ? 0 : width * AUDIT_DELAY_NANOS_PER_MEMBER;
+    long minNanos =
+        StripeShape.isWide(segment) ? segment.members().size() * AUDIT_DELAY_NANOS_PER_MEMBER : 0;
     return minNanos + Math.floorMod(context.view().getLocalStartId(), minNanos + 1);
   }
 

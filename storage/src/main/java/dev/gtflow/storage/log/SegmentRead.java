@@ -2,7 +2,6 @@ package dev.gtflow.storage.log;
 
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.Segment;
-import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.wire.Bytes;
@@ -106,8 +105,12 @@ final class SegmentRead {
   }
 
   private void start() {
-    askMoreMembers(segment.dataShardCount());
-    scheduleHedge(FIRST_HEDGE_NANOS);
+    askMoreMembers(segment.dataShardCount() + StripeShape.countStragglers(segment));
+    // A wide read takes about as long as a commit, and an early hedge would ask k more members.
+    scheduleHedge(
+        StripeShape.isWide(segment)
+            ? Math.max(FIRST_HEDGE_NANOS, context.selector().getSlowTimeoutNanos() / 2)
+            : FIRST_HEDGE_NANOS);
   }
 
   /**
@@ -116,7 +119,7 @@ final class SegmentRead {
    */
   private int chooseFirstMember() {
     List<Member> members = segment.members();
-    return members.size() < StripeGroups.BASE_MAX_WIDTH
+    return !StripeShape.isWide(segment)
             || members.subList(0, segment.dataShardCount()).stream()
                 .allMatch(context.selector()::isPreferred)
         ? 0

@@ -1,5 +1,8 @@
 package dev.gtflow.storage.log;
 
+import dev.gtflow.protocol.cluster.Segment;
+import dev.gtflow.protocol.cluster.StripeGroups;
+
 /**
  * The (n, k, w) of a segment. An entry is on at least w members, so it survives the loss of w - k.
  */
@@ -22,5 +25,16 @@ record StripeShape(int memberCount, int dataShardCount, int writeQuorum) {
         isBulky && memberCount > MAX_BULKY_COPY_COUNT && memberCount - spareCount - tolerance == 1;
     int writeQuorum = isCostly ? memberCount : memberCount - spareCount;
     return new StripeShape(memberCount, writeQuorum - tolerance, writeQuorum);
+  }
+
+  static boolean isWide(Segment segment) {
+    return segment.members().size() >= StripeGroups.BASE_MAX_WIDTH;
+  }
+
+  /**
+   * Returns how many members a seal or a read does not await. Among hundreds, one is always late.
+   */
+  static int countStragglers(Segment segment) {
+    return isWide(segment) ? segment.members().size() / MEMBERS_PER_SPARE : 0;
   }
 }

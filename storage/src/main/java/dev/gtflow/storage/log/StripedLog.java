@@ -388,6 +388,11 @@ final class StripedLog implements Log, SegmentWriter.Listener {
     trimIndex = result.trimIndex();
     durableIndex = result.durableIndex();
     result.tail().forEach(this::append);
+    // A narrow stripe reads quickly, and its few nodes may each restore hundreds of tasks.
+    if (id.kind() == LogId.Kind.CHECKPOINT
+        && StripeShape.isWide(getSegments().get(getSegments().size() - 1))) {
+      reader.prefetchEntries(result);
+    }
     replaceUnusableMembers();
   }
 
