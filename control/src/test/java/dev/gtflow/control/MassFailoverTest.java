@@ -47,6 +47,26 @@ class MassFailoverTest {
   }
 
   @Test
+  void newLeaderAvoidsNodesThatPauseRepeatedly() {
+    TestCluster cluster = TestCluster.startCluster(1, 9, 0);
+    JobInfo job = cluster.createJob("job", 18);
+    List<TestNode> followers = cluster.listFollowers().subList(2, 8);
+    List<TestNode> pausingNodes = followers.subList(0, 2);
+    for (int cycle = 0; cycle < 6; cycle++) {
+      pausingNodes.forEach(node -> node.getProcess().pause());
+      cluster.simulator.runFor(Duration.ofMillis(1000));
+      pausingNodes.forEach(node -> node.getProcess().resume());
+      cluster.simulator.runFor(Duration.ofSeconds(5));
+    }
+
+    cluster.getLeader().getProcess().pause();
+    followers.subList(3, 6).forEach(node -> node.getProcess().pause());
+    cluster.waitUntilOwned(job, cluster.listActiveNodes());
+
+    assertThat(pausingNodes).allMatch(node -> node.getView().getLocalAssignments().size() <= 2);
+  }
+
+  @Test
   void stallReportsOfAllOwnersReachTheLeaderInFewFrames() {
     TestCluster cluster = TestCluster.startCluster(1, 200, 0);
     cluster.createJob("job", 200);

@@ -1,6 +1,7 @@
 package dev.gtflow.control.failure;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.gtflow.control.follower.LeaderChannel;
@@ -9,7 +10,9 @@ import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.Network;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
@@ -23,6 +26,11 @@ import java.util.random.RandomGenerator;
 public final class LoadReporter {
   /** A shorter delay is never evidence against a node. */
   public static final long NOTICEABLE_DELAY_MILLIS = 200;
+
+  /** Fewer long pauses in a minute may be one incident, such as a long collection. */
+  public static final int MIN_RECURRING_PAUSE_COUNT = 4;
+
+  private static final long PAUSE_HISTORY_NANOS = MINUTES.toNanos(1);
 
   /** Input normally waits at its producer for a checkpoint. */
   private static final long NORMAL_INPUT_LAG_MILLIS = 700;
@@ -39,11 +47,14 @@ public final class LoadReporter {
   /** One timer may fall between two pauses, so a report covers several. */
   private final long[] timerDelaysNanos = new long[3];
 
+  /** Kept here and not by the leader, whose successor needs it for its first failover. */
+  private final Deque<Long> longPauseNanos = new ArrayDeque<>();
+
   private Supplier<List<TaskLoad>> taskSampler = List::of;
 
   private int sampleIndex;
   private long reportNanos = Network.NEVER;
-  private LeaderInput.Load report = new LeaderInput.Load("", 0, 0, List.of());
+  private LeaderInput.Load report = new LeaderInput.Load("", 0, 0, 0, List.of());
 
   public LoadReporter(ControlContext context, LeaderChannel channel) {
     this.context = context;
@@ -70,6 +81,10 @@ public final class LoadReporter {
         () -> {
           sampleIndex = (sampleIndex + 1) % timerDelaysNanos.length;
           timerDelaysNanos[sampleIndex] = loop.nowNanos() - dueNanos;
+          if (NANOSECONDS.toMillis(timerDelaysNanos[sampleIndex]) > NOTICEABLE_DELAY_MILLIS) {
+            longPauseNanos.add(loop.nowNanos());
+          }
+          longPauseNanos.removeIf(nanos -> loop.nowNanos() - nanos > PAUSE_HISTORY_NANOS);
           sendReportIfDue(
               NANOSECONDS.toMillis(Arrays.stream(timerDelaysNanos).sum()), taskSampler.get());
           scheduleSample();
@@ -79,7 +94,9 @@ public final class LoadReporter {
   private void sendReportIfDue(long pauseMillis, List<TaskLoad> tasks) {
     // The report that ends a delay is as urgent as those during it.
     boolean isUrgent =
-        isDelayed(pauseMillis, tasks) || isDelayed(report.pauseMillis(), report.tasks());
+        isDelayed(pauseMillis, tasks)
+            || isDelayed(report.pauseMillis(), report.tasks())
+            || longPauseNanos.size() >= MIN_RECURRING_PAUSE_COUNT;
     long minIntervalNanos = context.replica().getNodes().size() * REPORT_NANOS_PER_NODE;
     long intervalNanos =
         isUrgent
@@ -92,6 +109,7 @@ public final class LoadReporter {
           new LeaderInput.Load(
               context.replica().getLocalNodeId(),
               pauseMillis,
+              longPauseNanos.size(),
               context.environment().sampleCpuPercent(),
               tasks);
       channel.sendInput(report);

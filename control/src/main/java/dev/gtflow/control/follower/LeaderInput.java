@@ -38,9 +38,11 @@ public sealed interface LeaderInput {
    * A node's measurements of itself.
    *
    * @param pauseMillis the total delay of the last three timers on its main loop
+   * @param longPauseCount the timers of the last minute that were noticeably late
    * @param cpuPercent the utilization of its machine or container
    */
   @Tag(5)
-  record Load(String nodeId, long pauseMillis, int cpuPercent, List<TaskLoad> tasks)
+  record Load(
+      String nodeId, long pauseMillis, int longPauseCount, int cpuPercent, List<TaskLoad> tasks)
       implements LeaderInput {}
 }

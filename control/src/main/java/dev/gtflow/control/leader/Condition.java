@@ -5,7 +5,7 @@ enum Condition {
   HEALTHY(0),
   /** It has just started or recovered, or has the symptoms of most nodes, so rebalancing waits. */
   SETTLING(0),
-  /** It has had incidents in quick succession. */
+  /** It has had incidents in quick succession, or pauses again and again. */
   QUARANTINED(1),
   /** Its only symptom is unconfirmed slowness, which a single long collection causes. */
   DELAYED(2),

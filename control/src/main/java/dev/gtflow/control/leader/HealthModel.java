@@ -226,7 +226,8 @@ final class HealthModel {
       return ownSymptoms.equals(List.of(Symptom.SLOW)) && !isQuarantined(health)
           ? Condition.DELAYED
           : Condition.SUSPECTED;
-    } else if (isQuarantined(health) && !isQuarantineCommon) {
+    } else if ((isQuarantined(health) && !isQuarantineCommon)
+        || (isKnownRun && loads.hasRecurringPauses(node.id()))) {
       return Condition.QUARANTINED;
     }
     return isKnownRun && symptoms.isEmpty() && !isSettling(node)

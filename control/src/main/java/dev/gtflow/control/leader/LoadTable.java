@@ -53,6 +53,7 @@ final class LoadTable {
   private Map<TaskId, GroupLoad> groupLoadsByFirstTask = Map.of();
   private long medianPauseMillis;
   private long medianCommitMillis;
+  private long medianLongPauseCount;
   private long medianCpuPercent;
 
   void addReport(LeaderInput.Load report, long nowNanos) {
@@ -94,10 +95,14 @@ final class LoadTable {
     tasks.keySet().removeIf(metadata.getJobTable()::isDeleted);
     tasks.keySet().removeIf(metadata::isStopped);
     // A node that has never reported has had no pause.
+    long nodeCount =
+        metadata.getNodeTable().getNodes().stream().filter(NodeInfo::isRunning).count();
     medianPauseMillis =
         computeMedian(
-            nodeLoads.values().stream().mapToLong(LeaderInput.Load::pauseMillis),
-            metadata.getNodeTable().getNodes().stream().filter(NodeInfo::isRunning).count());
+            nodeLoads.values().stream().mapToLong(LeaderInput.Load::pauseMillis), nodeCount);
+    medianLongPauseCount =
+        computeMedian(
+            nodeLoads.values().stream().mapToLong(LeaderInput.Load::longPauseCount), nodeCount);
     medianCommitMillis =
         computeMedian(
             nodeLoads.values().stream()
@@ -144,6 +149,14 @@ final class LoadTable {
    */
   boolean isLongPause(long pauseMillis) {
     return isOutlier(pauseMillis, Math.max(medianPauseMillis, medianCommitMillis / 2));
+  }
+
+  /** Returns whether the node has lately paused much more often than the median one. */
+  boolean hasRecurringPauses(String nodeId) {
+    LeaderInput.Load load = nodeLoads.get(nodeId);
+    return load != null
+        && load.longPauseCount()
+            >= 2 * medianLongPauseCount + LoadReporter.MIN_RECURRING_PAUSE_COUNT;
   }
 
   /** Returns whether the node's process last reported that it was kept from running. */

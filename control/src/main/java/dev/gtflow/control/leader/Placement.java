@@ -58,6 +58,7 @@ final class Placement {
   private final Map<String, NodeLoad> loads = new LinkedHashMap<>();
   private final List<Group> groups = new ArrayList<>();
   private final Map<TaskId, NodeLoad> owners = new HashMap<>();
+  private final Map<TaskId, Long> stateBytes = new HashMap<>();
   private final Map<TaskId, String> moves = new LinkedHashMap<>();
   private int chainTaskCount;
   private long totalBusyPermille;
@@ -218,11 +219,13 @@ final class Placement {
             ? previous.filter(node -> !node.isRunning()).isPresent()
             : owner.condition != Condition.DRAINING;
 
+    boolean prefersHosts = isFailover && !isHeavy(task);
+    long taskStateBytes = getStateBytes(task);
     Function<NodeLoad, Affinity> hostAffinity =
-        load -> isFailover && !isHeavy(task) ? findHostAffinity(group, load) : Affinity.NONE;
+        load -> prefersHosts ? findHostAffinity(group, load) : Affinity.NONE;
     return Comparator.<NodeLoad, Boolean>comparing(load -> load == owner)
         .thenComparingInt(load -> load == standby ? standbyRank : getTargetRank(group, load))
-        .thenComparing(load -> !load.hasRoomFor(getStateBytes(task)))
+        .thenComparing(load -> !load.hasRoomFor(taskStateBytes))
         .thenComparing(load -> load == standby ? Affinity.HOT_STANDBY : hostAffinity.apply(load))
         // Every node fetches the jar at once, and a server already has more connections.
         .thenComparing(
@@ -291,7 +294,7 @@ final class Placement {
   }
 
   private long getStateBytes(TaskId task) {
-    return metadata.getResidentStateBytes(task);
+    return stateBytes.computeIfAbsent(task, metadata::getResidentStateBytes);
   }
 
   private void updateConditions(Group group) {

@@ -206,7 +206,10 @@ final class SlowNodeTracker {
         replica.getNodes().stream()
             .filter(peer -> peer.isRunning() && !testedNodeIds.contains(peer.id()))
             .toList();
-    if (!node.isRunning() || peers.isEmpty() || loads.isStarved(node.id())) {
+    if (loads.hasRecurringPauses(node.id())) {
+      // It would pass a test between two pauses.
+      scheduleTest(node.id(), Tuning.REPORT_LIFETIME_NANOS);
+    } else if (!node.isRunning() || peers.isEmpty() || loads.isStarved(node.id())) {
       scheduleTest(node.id(), retryNanos);
     } else if (remainingCount == 0) {
       testedNodeIds.remove(node.id());
