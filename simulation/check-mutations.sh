@@ -99,6 +99,8 @@ check_mutation mark_ignores_slow_senders SenderMarks \
   'return millis;' 'return Arrays.stream(marks).max().orElseThrow();'
 check_mutation mark_overtakes_timers MarkTracker \
   'hasDueTimer ? getTimerOutputMillis(vertex) :' ''
+check_mutation mark_overtakes_interval_join MarkTracker \
+  'stage.windows().map(WindowSpec::getOutputDelayMillis).orElse(0L)' '0'
 check_mutation checkpoint_omits_marks SenderMarks \
   'writer.writeEntry(channelName, sender, marks[sender]);' ''
 check_mutation checkpoint_omits_broadcast_rows MarkTracker \

@@ -70,6 +70,14 @@ public final class EventTimeBench implements Job {
                         "join", table, Line::device, FORMAT.getCodec(), (line, version) -> line);
             yield joined.keyBy(DEVICE, Line::device);
           }
+          case "interval" -> {
+            // Each record is a key and its own match, so the total stays that of the input.
+            var byId = lines.unordered().keyBy(new Key<>("id", Codecs.LONG), Line::id);
+            yield byId.joinInterval(
+                    "join", byId, WINDOW, WINDOW, FORMAT.getCodec(), (line, match) -> line)
+                .unordered()
+                .keyBy(DEVICE, Line::device);
+          }
           case "tumbling", "hopping", "days", "sessions" -> lines;
           default -> throw new IllegalArgumentException("unknown operator " + operator);
         };

@@ -6,6 +6,7 @@ import dev.gtflow.api.internal.eventtime.Event;
 import dev.gtflow.api.internal.eventtime.EventCodec;
 import dev.gtflow.api.internal.eventtime.EventTimes;
 import dev.gtflow.api.internal.eventtime.EventWindowOperator;
+import dev.gtflow.api.internal.eventtime.IntervalJoinOperator;
 import dev.gtflow.api.internal.eventtime.OrderedOperators;
 import dev.gtflow.api.internal.eventtime.SortingOperator;
 import dev.gtflow.api.internal.graph.ChannelType;
@@ -155,6 +156,62 @@ public final class KeyedEventFlow<K, T, O extends Unordered> extends EventFlow<T
         stage,
         resultCodec,
         (context, output) -> new BroadcastJoinOperator<>(context, codec, output, join));
+  }
+
+  /**
+   * Joins each record with each of its key's {@code right} records from {@code before} earlier to
+   * {@code after} later, both inclusive. A result has the time of this flow's record, and is
+   * emitted once that record's interval is complete.
+   */
+  public <U, R> EventFlow<R, KeyOrdered> joinInterval(
+      String name,
+      KeyedEventFlow<K, U, ?> right,
+      Duration before,
+      Duration after,
+      Codec<R> resultCodec,
+      BiFunction<? super T, ? super U, ? extends R> joiner) {
+    return buildIntervalJoin(
+        name,
+        right,
+        before,
+        after,
+        /* emitsUnmatched= */ false,
+        resultCodec,
+        (record, match) -> joiner.apply(record, match.orElseThrow()));
+  }
+
+  /** Like {@link #joinInterval}, with one result for each record that has no match. */
+  public <U, R> EventFlow<R, KeyOrdered> leftJoinInterval(
+      String name,
+      KeyedEventFlow<K, U, ?> right,
+      Duration before,
+      Duration after,
+      Codec<R> resultCodec,
+      BiFunction<? super T, Optional<U>, ? extends R> joiner) {
+    return buildIntervalJoin(
+        name, right, before, after, /* emitsUnmatched= */ true, resultCodec, joiner);
+  }
+
+  private <U, R> EventFlow<R, KeyOrdered> buildIntervalJoin(
+      String name,
+      KeyedEventFlow<K, U, ?> right,
+      Duration before,
+      Duration after,
+      boolean emitsUnmatched,
+      Codec<R> resultCodec,
+      BiFunction<? super T, Optional<U>, ? extends R> joiner) {
+    long beforeMillis = EventTimes.toMillis("before", before, 0);
+    long afterMillis = EventTimes.toMillis("after", after, 0);
+    var join =
+        new IntervalJoinOperator.Join<T, U, R>(
+            codec, right.codec, beforeMillis, afterMillis, emitsUnmatched, joiner);
+    return buildSortingStage(
+        createStage(name, StageKind.EVENT_TIME)
+            .addKeyedInput(right.keyedEvents, right.getRequiredType())
+            .setWindows(WindowSpec.ofInterval(beforeMillis, afterMillis)),
+        right.codec,
+        resultCodec,
+        (context, emitter) -> new IntervalJoinOperator<>(context, emitter, join));
   }
 
   private <U, R> EventFlow<R, KeyOrdered> buildSortingStage(

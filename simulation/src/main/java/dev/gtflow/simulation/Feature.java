@@ -29,6 +29,7 @@ enum Feature {
   LOOKUP_JOIN("api.internal.operator.LookupJoinOperator#processFirst"),
   EVENT_TIME_WINDOW("api.internal.eventtime.EventWindowOperator#process"),
   EVENT_TIME_SESSION("api.internal.eventtime.OrderedOperators$SessionAggregator#process"),
+  INTERVAL_JOIN("api.internal.eventtime.IntervalJoinOperator#emitResults"),
   EVENT_TIME_DEDUPLICATION("api.internal.eventtime.OrderedOperators$Deduplicator#process"),
   BROADCAST_TABLE("runtime.chain.MarkTracker#storeRow");
 

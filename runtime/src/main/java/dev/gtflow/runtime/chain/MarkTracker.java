@@ -19,6 +19,7 @@ import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.api.internal.plan.OrderOrigins;
 import dev.gtflow.api.internal.plan.Routing;
+import dev.gtflow.api.internal.window.WindowSpec;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.protocol.admin.EventTimeProgress;
 import dev.gtflow.protocol.range.HashRange;
@@ -48,6 +49,7 @@ final class MarkTracker {
     final Stage stage;
     final StageRunner runner;
     final boolean hasCompleteOutput;
+    final long outputDelayMillis;
     final List<Vertex> fusedSenders = new ArrayList<>();
     final List<SenderMarks> marksByChannel = new ArrayList<>();
     final List<LongConsumer> markWriters = new ArrayList<>();
@@ -76,6 +78,14 @@ final class MarkTracker {
       this.hasCompleteOutput = hasCompleteOutput;
       this.stage = stage;
       this.runner = runner;
+      outputDelayMillis = stage.windows().map(WindowSpec::getOutputDelayMillis).orElse(0L);
+    }
+
+    /** The least and the greatest long stand for no mark and the end of the input. */
+    long delayMark(long millis) {
+      return millis == Long.MAX_VALUE
+          ? millis
+          : Math.max(millis, Long.MIN_VALUE + outputDelayMillis) - outputDelayMillis;
     }
   }
 
@@ -260,7 +270,8 @@ final class MarkTracker {
       vertex.inputMillis = computeInputMillis(vertex, slowestProducers);
       raiseFinalTime(vertex, vertex.inputMillis);
       boolean hasDueTimer = vertex.runner.hasEventTimer(vertex.inputMillis);
-      vertex.outputMillis = hasDueTimer ? getTimerOutputMillis(vertex) : vertex.inputMillis;
+      vertex.outputMillis =
+          vertex.delayMark(hasDueTimer ? getTimerOutputMillis(vertex) : vertex.inputMillis);
       hasWork |= hasDueTimer;
       vertex.isAdvancing =
           hasDueTimer || vertex.fusedSenders.stream().anyMatch(sender -> sender.isAdvancing);

@@ -1,5 +1,7 @@
 package dev.gtflow.simulation.jobs;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gtflow.api.Completeness;
 import dev.gtflow.api.EventFlow;
 import dev.gtflow.api.Guarantee;
@@ -74,7 +76,8 @@ public final class EventTimeJob implements Job {
     DEDUPLICATE,
     JOIN_AS_OF,
     JOIN_BROADCAST,
-    STATE_PROGRAM
+    STATE_PROGRAM,
+    JOIN_INTERVAL
   }
 
   private interface Model extends Function<Batch, List<TimedItem>> {}
@@ -101,6 +104,11 @@ public final class EventTimeJob implements Job {
           item -> new Item(item.key, item.value),
           item -> new ExtendedItem(item.key, item.value, Optional.empty()));
   private static final long HOUR_MILLIS = 3_600_000;
+
+  /** Both bounds can fall on the time of a window's result, which is 1 ms before an hour. */
+  private static final long JOIN_BEFORE_MILLIS = HOUR_MILLIS + 1;
+
+  private static final long JOIN_AFTER_MILLIS = 2 * HOUR_MILLIS - 1;
   private static final int STEP_COUNT = 7;
   private static final ZoneId ZONE = ZoneId.of("Europe/Berlin");
   private static final Key<String> DEVICE = Key.ofString("device");
@@ -163,8 +171,13 @@ public final class EventTimeJob implements Job {
   public Map<String, ExpectedResults> computeResults(Map<String, List<Line>> linesBySource) {
     Batch batch = new Batch(linesBySource, new HashMap<>());
     Map<String, ExpectedResults> results = new TreeMap<>();
-    nodesBySink.forEach(
-        (sink, node) -> results.put(sink, new ExpectedResults(sink, batch.computeFlow(node))));
+    long maxDelayMillis = 0;
+    for (int step = 0; step < STEP_COUNT; step++) {
+      maxDelayMillis += stepKinds.get(step) == Kind.JOIN_INTERVAL ? JOIN_AFTER_MILLIS : 0;
+      String sink = "sink" + step;
+      List<TimedItem> items = batch.computeFlow(requireNonNull(nodesBySink.get(sink)));
+      results.put(sink, new ExpectedResults(sink, items, maxDelayMillis));
+    }
     return results;
   }
 
@@ -258,6 +271,35 @@ public final class EventTimeJob implements Job {
                 codec,
                 EventTimeJob::joinItems),
             modelJoin(first, second, isInTable, item -> regroup.apply(item).key),
+            key);
+      }
+      case JOIN_INTERVAL -> {
+        // Otherwise a chain of joins would multiply the records of a busy key.
+        Node right =
+            new Node(
+                second
+                    .flow
+                    .unordered()
+                    .keyBy(key, Item::key)
+                    .aggregateWindows(
+                        name + "-hours",
+                        EventWindows.ofTumbling(Duration.ofHours(3)),
+                        createAggregate(Long::sum)),
+                modelEachKey(
+                        second,
+                        second.flow,
+                        items -> sumWindows(items, time -> listHops(time, 3, 3)))
+                    .model,
+                key);
+        yield new Node(
+            keyed.leftJoinInterval(
+                name,
+                right.keyFlow(key),
+                Duration.ofMillis(JOIN_BEFORE_MILLIS),
+                Duration.ofMillis(JOIN_AFTER_MILLIS),
+                codec,
+                EventTimeJob::joinItems),
+            modelIntervalJoin(first, right),
             key);
       }
       case STATE_PROGRAM -> {
@@ -396,6 +438,26 @@ public final class EventTimeJob implements Job {
 
   private static Item joinItems(Item item, Optional<Item> version) {
     return new Item(item.key, 5 * item.value + version.map(Item::value).orElse(-1L));
+  }
+
+  private static Model modelIntervalJoin(Node left, Node right) {
+    return input -> {
+      Map<String, List<TimedItem>> rightsByKey =
+          input.computeFlow(right).stream().collect(Collectors.groupingBy(timed -> timed.item.key));
+      List<TimedItem> results = new ArrayList<>();
+      for (TimedItem timed : input.computeFlow(left)) {
+        List<Optional<Item>> matches =
+            rightsByKey.getOrDefault(timed.item.key, List.of()).stream()
+                .filter(other -> timed.timeMillis - other.timeMillis <= JOIN_BEFORE_MILLIS)
+                .filter(other -> other.timeMillis - timed.timeMillis <= JOIN_AFTER_MILLIS)
+                .map(other -> Optional.of(other.item))
+                .toList();
+        for (Optional<Item> match : matches.isEmpty() ? List.of(Optional.<Item>empty()) : matches) {
+          results.add(new TimedItem(timed.timeMillis, joinItems(timed.item, match)));
+        }
+      }
+      return results;
+    };
   }
 
   private static Model modelJoin(

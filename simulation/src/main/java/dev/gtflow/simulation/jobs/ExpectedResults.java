@@ -10,15 +10,20 @@ import java.util.Optional;
 /** The results that the batch computation of an {@link EventTimeJob} has for one sink. */
 public final class ExpectedResults {
   private final String sinkName;
+  private final long maxDelayMillis;
   private final List<TimedItem> results;
 
-  ExpectedResults(String sinkName, List<TimedItem> results) {
+  /** Interval joins emit a result up to {@code maxDelayMillis} after its time is complete. */
+  ExpectedResults(String sinkName, List<TimedItem> results, long maxDelayMillis) {
+    this.maxDelayMillis = maxDelayMillis;
     this.sinkName = sinkName;
     this.results = results;
   }
 
   public long countResultsBefore(long completeMillis) {
-    return results.stream().filter(timed -> timed.timeMillis() < completeMillis).count();
+    return results.stream()
+        .filter(timed -> timed.timeMillis() + maxDelayMillis < completeMillis)
+        .count();
   }
 
   /** Describes an item that {@code actualItems} has more often than the batch. */
@@ -31,7 +36,7 @@ public final class ExpectedResults {
   public Optional<String> findMissingResult(List<Item> actualItems, long completeMillis) {
     List<Item> dueItems =
         results.stream()
-            .filter(timed -> timed.timeMillis() < completeMillis)
+            .filter(timed -> timed.timeMillis() + maxDelayMillis < completeMillis)
             .map(TimedItem::item)
             .toList();
     return findExcess(dueItems, actualItems).map(item -> sinkName + " lacks " + item);

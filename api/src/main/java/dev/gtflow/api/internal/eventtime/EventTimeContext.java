@@ -73,6 +73,7 @@ final class EventTimeContext<K> implements KeyedContext<K> {
   private final List<RowTimer> timers = new ArrayList<>();
   private long nowMillis;
   private long outputTimeMillis;
+  private long outputDelayMillis;
 
   EventTimeContext(KeyedContext<K> stage, LongConsumer onDefaultTimer) {
     this.stage = stage;
@@ -81,6 +82,11 @@ final class EventTimeContext<K> implements KeyedContext<K> {
 
   InternalStates getInternalStates() {
     return (InternalStates) stage;
+  }
+
+  /** Dates all output earlier. The stage's {@code WindowSpec} must delay its marks as much. */
+  void setOutputDelayMillis(long millis) {
+    outputDelayMillis = millis;
   }
 
   void beginEvent(long timeMillis) {
@@ -136,7 +142,7 @@ final class EventTimeContext<K> implements KeyedContext<K> {
   public <T> Emitter<T> getEmitter(Output<T> output) {
     Emitter<Event<T>> events =
         stage.getEmitter(new Output<>(output.name(), new EventCodec<>(output.codec())));
-    return record -> events.emit(new Event<>(outputTimeMillis, record));
+    return record -> events.emit(new Event<>(outputTimeMillis - outputDelayMillis, record));
   }
 
   @Override

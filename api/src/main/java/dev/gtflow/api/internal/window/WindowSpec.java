@@ -7,8 +7,10 @@ import java.time.ZoneId;
  * How a stage divides time into windows. An accumulator cannot be divided among other windows, so
  * an upgrade compares these.
  *
- * @param sizeMillis the size of a fixed window, or the gap of a session; otherwise 0
- * @param hopMillis the distance between the starts of fixed windows; otherwise 0
+ * @param sizeMillis the size of a fixed window, the gap of a session, or the part of a join's
+ *     interval before a record; otherwise 0
+ * @param hopMillis the distance between the starts of fixed windows, or the part of a join's
+ *     interval after a record; otherwise 0
  * @param zoneId the time zone of days and months; otherwise empty
  */
 public record WindowSpec(Kind kind, long sizeMillis, long hopMillis, String zoneId) {
@@ -17,7 +19,8 @@ public record WindowSpec(Kind kind, long sizeMillis, long hopMillis, String zone
     FIXED,
     SESSIONS,
     DAYS,
-    MONTHS
+    MONTHS,
+    INTERVAL
   }
 
   public static WindowSpec ofFixed(long sizeMillis, long hopMillis) {
@@ -28,8 +31,17 @@ public record WindowSpec(Kind kind, long sizeMillis, long hopMillis, String zone
     return new WindowSpec(Kind.SESSIONS, gapMillis, 0, "");
   }
 
+  public static WindowSpec ofInterval(long beforeMillis, long afterMillis) {
+    return new WindowSpec(Kind.INTERVAL, beforeMillis, afterMillis, "");
+  }
+
   public static WindowSpec ofCalendar(Kind kind, ZoneId zone) {
     return new WindowSpec(kind, 0, 0, zone.normalized().getId());
+  }
+
+  /** Returns by how much the stage's results and marks are earlier than the time it has reached. */
+  public long getOutputDelayMillis() {
+    return kind == Kind.INTERVAL ? hopMillis : 0;
   }
 
   /** Returns whether both give every record the same windows. A zone may have several names. */
@@ -48,6 +60,8 @@ public record WindowSpec(Kind kind, long sizeMillis, long hopMillis, String zone
       case SESSIONS -> "sessions with a gap of " + size;
       case DAYS -> "days in " + zoneId;
       case MONTHS -> "months in " + zoneId;
+      case INTERVAL ->
+          "an interval from %s before to %s after".formatted(size, Duration.ofMillis(hopMillis));
     };
   }
 }
