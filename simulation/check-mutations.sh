@@ -88,7 +88,19 @@ check_mutation checkpoint_omits_overwritten_values ValueColumn \
 check_mutation checkpoint_omits_collections CollectionColumn \
   'markChanged(store.currentSlot);' ''
 check_mutation ordered_map_clear_omits_last_position OrderedMap \
-  'column.removeRange(Long.MIN_VALUE, Long.MAX_VALUE);' 'column.removeRange(Long.MIN_VALUE, Long.MAX_VALUE - 1);'
+  'column.clear();' 'column.removeRange(Long.MIN_VALUE, Long.MAX_VALUE - 1);'
+check_mutation update_after_flush_is_partial SectionWriter \
+  '!loggedSlots.contains(slot) &&' 'false &&'
+check_mutation flush_omits_deleted_keys KeyFlusher \
+  'StoredKeys.writeEntry(writer, ColumnIds.HEAD, NO_SUBKEY, null);' ''
+check_mutation flush_omits_range_deletions StoredKeys \
+  'writer.deleteRange(columnId,' 'if (false) writer.deleteRange(columnId,'
+check_mutation dirty_keys_are_evicted KeyCache \
+  'return !dirtySlots.get(slot)' 'return true'
+check_mutation manifest_precedes_its_flush StateLog \
+  'isManifestDue() || (flags != 0 && passFlushBytes == 0)' 'isManifestDue() || (flags != 0 && (lastFlushNumber = 0) == 0)'
+check_mutation restore_omits_timer_index TimerIndex \
+  'hasEntries ? Long.MIN_VALUE : NONE' 'NONE'
 check_mutation migration_keeps_row_order StateMigration \
   '.mapToObj(newIndexes::indexOf)' '.boxed()'
 check_mutation migration_omits_timers StateMigration \

@@ -194,7 +194,7 @@ class LoadTest {
   }
 
   private static TaskLoad createCommitLoad(TaskAssignment owner, long commitMillis) {
-    return new TaskLoad(owner.task(), owner.epoch(), 300, MEBIBYTE, commitMillis, 100, 0, 0);
+    return new TaskLoad(owner.task(), owner.epoch(), 300, MEBIBYTE, commitMillis, 100, 0);
   }
 
   @Test
@@ -282,7 +282,6 @@ class LoadTest {
                 50_000,
                 owner.nodeId().equals(survivor.id) ? 2000 : 10,
                 100,
-                0,
                 0));
     cluster.listFollowers().forEach(node -> node.getProcess().pause());
     cluster.simulator.runFor(Duration.ofMillis(2500));
@@ -352,17 +351,8 @@ class LoadTest {
   }
 
   @Test
-  void nodeThatSpillsMustBeSlowForLongerBeforeItsTasksMove() {
-    TestCluster full = slowDownFullNode(600_000);
-    assertThat(full.getLeader().getView().getSlowNodes()).isEmpty();
-
-    full.simulator.runFor(Duration.ofSeconds(60));
-    assertThat(full.getLeader().getView().getSlowNodes()).hasSize(1);
-  }
-
-  @Test
   void taskSpillsOnAFullNodeForADrainButNotForASlowOwner() {
-    TestCluster full = slowDownFullNode(0);
+    TestCluster full = slowDownFullNode();
     TestNode slow = full.listFollowers().get(0);
     assertThat(slow.getView().getSlowNodes()).containsKey(slow.id);
     assertThat(full.listTaskCounts()).containsOnly(1);
@@ -404,7 +394,7 @@ class LoadTest {
     assertThat(mixed.listEpochs(mixedJob)).isEqualTo(epochs);
   }
 
-  private static TestCluster slowDownFullNode(long spilledKeyCount) {
+  private static TestCluster slowDownFullNode() {
     TestCluster full = new TestCluster(1, 3, 0);
     full.nodes.forEach(node -> node.profile = new NodeProfile("", 1, 100 * MEBIBYTE));
     full.nodes.forEach(TestNode::startProcess);
@@ -421,8 +411,7 @@ class LoadTest {
                 50_000,
                 10,
                 100,
-                92 * MEBIBYTE,
-                spilledKeyCount));
+                92 * MEBIBYTE));
     full.simulator.getNetwork().slowDownInterface(slow.address, 50_000, Duration.ZERO);
     full.simulator.runFor(Duration.ofSeconds(30));
     return full;
@@ -431,7 +420,7 @@ class LoadTest {
   private static TaskLoad createLoad(
       TaskAssignment owner, long lagMillis, int busyPermille, long stateBytes) {
     return new TaskLoad(
-        owner.task(), owner.epoch(), lagMillis, 50_000, 10, busyPermille, stateBytes, 0);
+        owner.task(), owner.epoch(), lagMillis, 50_000, 10, busyPermille, stateBytes);
   }
 
   private static void reportLoads(TestCluster target, Function<TaskAssignment, TaskLoad> loads) {

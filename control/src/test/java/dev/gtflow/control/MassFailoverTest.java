@@ -85,7 +85,7 @@ class MassFailoverTest {
     JobInfo job = cluster.createJob("job", 1);
     TestNode first = findOwner(cluster);
     TaskAssignment assignment = first.getView().getLocalAssignments().iterator().next();
-    TaskLoad load = new TaskLoad(assignment.task(), assignment.epoch(), 0, 0, 10, 100, 0, 0);
+    TaskLoad load = new TaskLoad(assignment.task(), assignment.epoch(), 0, 0, 10, 100, 0);
     first
         .getControl()
         .setHealthSources(() -> CompletableFuture.completedFuture(true), () -> List.of(load));

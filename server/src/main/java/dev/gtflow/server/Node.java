@@ -154,9 +154,7 @@ public final class Node {
                     storage.hasImpairedWrites(),
                     findProblem(),
                     storage.getDiskUsage(),
-                    control.listNodesUnreachableFromClients(),
-                    taskHost.getStateMemory().getSpilledBytes(),
-                    taskHost.getStateMemory().getSpilledKeyCount()));
+                    control.listNodesUnreachableFromClients()));
     statusService =
         new StatusService(services, control, storage, statuses, identity::listKnownServers);
     adminContext = new AdminContext(services, control, artifacts, builder, statuses);

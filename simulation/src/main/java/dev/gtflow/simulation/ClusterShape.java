@@ -3,6 +3,7 @@ package dev.gtflow.simulation;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.overlay.Topology;
 import dev.gtflow.runtime.checkpoint.CheckpointLimits;
+import dev.gtflow.runtime.run.compaction.RunSettings;
 import dev.gtflow.runtime.sink.SinkSettings;
 import dev.gtflow.runtime.source.SourceSettings;
 import dev.gtflow.runtime.spec.TaskSettings;
@@ -81,7 +82,10 @@ record ClusterShape(
             choose(random, 4 << 10, 8 << 20),
             choose(random, 256, 2 << 20),
             choose(random, 200, 1 << 20),
-            new CheckpointLimits(choose(random, 512, 2 << 20), choose(random, 256, 4096, 1 << 20)),
+            new CheckpointLimits(
+                choose(random, 512, 2 << 20),
+                choose(random, 256, 4096, 1 << 20),
+                random.nextInt(4) == 3 ? RunSettings.DEFAULT : RunSettings.TINY),
             TaskSettings.DEFAULT.stateMemoryBytes());
     StorageSettings storage =
         StorageSettings.DEFAULT

@@ -13,8 +13,11 @@ enum Feature {
   WIDE_STRIPE,
   DISK_READ_LATENCY,
   BACKUP_RESTORE,
-  SPILLED_CELL_READ("runtime.state.CellSpiller#readBlock"),
-  SPILLED_KEY_LOAD("runtime.state.KeySpiller#loadEntry"),
+  KEY_LOAD("runtime.state.KeyCache#loadHead"),
+  BLOCKING_READ("runtime.task.RunPort#await"),
+  COLLECTION_FLUSH("runtime.collection.LargeCollection#flushEntries"),
+  TIMER_INDEX_READ("runtime.state.TimerIndex#consumeEntries"),
+  RUN_IMPORT("runtime.state.RunImport#importEntries"),
   ORDERED_MAP("runtime.state.OrderedMap#removeRange"),
   STATE_IMPORT("runtime.restore.StateImport#importPartition"),
   STATE_MIGRATION("runtime.chain.StateMigration#convertState"),
@@ -36,10 +39,10 @@ enum Feature {
   /** Features that some run of a large batch must reach together. */
   static final List<Set<Feature>> COMBINATIONS =
       List.of(
-          Set.of(SPILLED_KEY_LOAD, DISK_READ_LATENCY),
-          Set.of(SPILLED_KEY_LOAD, STATE_MIGRATION),
-          Set.of(SPILLED_KEY_LOAD, STATE_IMPORT, DEAD_LETTER),
-          Set.of(SPILLED_KEY_LOAD, BACKUP_RESTORE),
+          Set.of(BLOCKING_READ, DISK_READ_LATENCY),
+          Set.of(BLOCKING_READ, STATE_MIGRATION),
+          Set.of(BLOCKING_READ, STATE_IMPORT, DEAD_LETTER),
+          Set.of(BLOCKING_READ, BACKUP_RESTORE),
           Set.of(BROADCAST_TABLE, STATE_MIGRATION));
 
   /** A method of any signature. */

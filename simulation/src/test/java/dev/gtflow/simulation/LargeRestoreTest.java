@@ -14,7 +14,6 @@ import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.Simulator;
 import dev.gtflow.storage.StorageSettings;
-import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -36,9 +35,6 @@ class LargeRestoreTest {
 
   /** With five servers, half of each entry is read over the network, which counts the bytes. */
   @Test
-  @KnownIssue(
-      title = "Gigabytes of state take over 30 s to restore",
-      failurePattern = "bytes read before the first acknowledgment")
   void inputContinuesAfterARestartBeforeAllStateIsRead() {
     DeployedJob job =
         new DeployedJob(

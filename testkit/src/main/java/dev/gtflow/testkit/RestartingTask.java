@@ -83,13 +83,14 @@ final class RestartingTask {
     KeyedStore oldStore = createStore();
     StateMigration migration = new StateMigration(oldChain, oldStore, newChain, store, rules);
     oldTask.exportState(oldStore, partition, newChain.partitionCount());
-    migration.convertState(() -> {});
+    migration.convertState().join();
   }
 
   /** Takes over state that needs no conversion, as a repartitioning does. */
   void importFrom(RestartingTask oldTask, int partition, int partitionCount) {
     oldTask.exportState(store, partition, partitionCount);
-    store.finishReplay();
+    store.getLog().finishImport().join();
+    store.getLog().finishReplay();
   }
 
   void checkUpgrade(List<StateConflict> conflicts) {
@@ -105,13 +106,16 @@ final class RestartingTask {
     writeCheckpoint();
     sections.forEach(
         section ->
-            target.importSection(
-                section, hash -> Partitioner.selectPartition(hash, partitionCount) == partition));
+            target
+                .getLog()
+                .importSection(
+                    section,
+                    hash -> Partitioner.selectPartition(hash, partitionCount) == partition));
   }
 
   void writeSnapshot() {
-    store.beginSnapshot();
-    while (!store.isSnapshotComplete()) {
+    store.getLog().beginSnapshot();
+    while (!store.getLog().isSnapshotComplete()) {
       writeCheckpoint();
     }
   }
@@ -131,16 +135,16 @@ final class RestartingTask {
   }
 
   private void writeCheckpoint() {
-    if (store.isSnapshotComplete() && random.nextInt(4) == 0) {
-      store.beginSnapshot();
+    if (store.getLog().isSnapshotComplete() && random.nextInt(4) == 0) {
+      store.getLog().beginSnapshot();
       snapshotStartIndex = sections.size();
     }
-    if (store.hasChanges() || !store.isSnapshotComplete()) {
-      CheckpointSection section = store.writeSection();
+    if (store.getLog().hasChanges() || !store.getLog().isSnapshotComplete()) {
+      CheckpointSection section = store.getLog().writeSection();
       sections.add(Bytes.concatenate(section.parts()));
       section.onDurable().run();
     }
-    if (store.isSnapshotComplete()) {
+    if (store.getLog().isSnapshotComplete()) {
       sections.subList(0, snapshotStartIndex).clear();
       snapshotStartIndex = 0;
     }
@@ -149,8 +153,8 @@ final class RestartingTask {
   private void restoreChain() {
     store = createStore();
     chain = chainFactory.apply(store);
-    sections.forEach(store::restoreSection);
-    store.finishReplay();
+    sections.forEach(store.getLog()::restoreSection);
+    store.getLog().finishReplay();
     chain.finishRestore(List.of());
     snapshotStartIndex = 0;
   }

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A first-in, first-out list for each key. Checkpoints hold its changes, not the whole list, and a
- * long list spills to disk.
+ * long list may exceed memory.
  */
 public interface ListState<T> extends KeyedState {
   boolean isEmpty();

@@ -18,9 +18,7 @@ import dev.gtflow.runtime.chain.ChainInput;
 import dev.gtflow.runtime.chain.ChainOutput;
 import dev.gtflow.runtime.chain.OperatorChain;
 import dev.gtflow.runtime.state.KeyedStore;
-import dev.gtflow.runtime.state.SpillFile;
 import dev.gtflow.runtime.state.StateMemory;
-import dev.gtflow.simulator.Simulator;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -60,11 +58,7 @@ final class ChainBenchmark implements ChainEnvironment, ChainOutput {
             ? (Job) Class.forName(name).getConstructor().newInstance()
             : PlainJobs.valueOf(name);
     LoadedJob loaded = Jobs.build(job, Map.of());
-    KeyedStore store =
-        new KeyedStore(
-            new StateMemory(Long.MAX_VALUE),
-            new SpillFile(new Simulator(0).createDisk(), "spill"),
-            1);
+    KeyedStore store = KeyedStore.createInMemory(new StateMemory(Long.MAX_VALUE), 1);
     OperatorChain chain =
         new OperatorChain(
             Planner.createPlan(loaded.graph(), PlanOptions.of(1, true)), 0, 0, loaded, this, store);
@@ -80,7 +74,7 @@ final class ChainBenchmark implements ChainEnvironment, ChainOutput {
         batchesBySource.forEach(
             (source, batch) -> processBatch(chain.getSourceInput(source), batch));
         chainNanos[index] = getCpuNanos() - startNanos;
-        checkpointBytes[index] = Bytes.sumLengths(store.writeSection().parts());
+        checkpointBytes[index] = Bytes.sumLengths(store.getLog().writeSection().parts());
         checkpointNanos[index] = getCpuNanos() - startNanos - chainNanos[index];
       }
     }

@@ -130,7 +130,7 @@ final class Placement {
             .filter(
                 load ->
                     load.condition.rank < ownerRank
-                        && (canHoldState(load, task) || maySpillState(task)))
+                        && (canHoldState(load, task) || mayExceedStateLimit(task)))
             .min(
                 Comparator.comparing((NodeLoad load) -> !canHoldState(load, task))
                     .thenComparing(createTargetOrder(group, task)))
@@ -283,8 +283,8 @@ final class Placement {
     return load == owners.get(task) || load.canHold(getStateBytes(task));
   }
 
-  /** A restore spills what does not fit. That is slow, so only a task that cannot stay does it. */
-  private boolean maySpillState(TaskId task) {
+  /** An overfull node evicts keys, which is slow, so only a task that cannot stay moves to one. */
+  private boolean mayExceedStateLimit(TaskId task) {
     NodeLoad owner = owners.get(task);
     return owner == null
         || owner.condition == Condition.DRAINING

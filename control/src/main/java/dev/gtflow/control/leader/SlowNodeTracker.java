@@ -135,7 +135,7 @@ final class SlowNodeTracker {
     long stateBytes = tasks.stream().mapToLong(replica::getResidentStateBytes).sum();
     List<TaskLoad> knownLoads =
         tasks.stream().flatMap(task -> loads.findLoad(task).stream()).toList();
-    // A new leader has no load of a restoring task. Spilling keeps a node at 15/16 of its limit.
+    // The log of an earlier release is converted, with all that it spilled at 15/16 of the limit.
     boolean mayHaveUnreportedSpills =
         knownLoads.size() < tasks.size()
             && replica
@@ -143,9 +143,7 @@ final class SlowNodeTracker {
                 .filter(node -> stateBytes > node.profile().stateLimitBytes() / 8 * 7)
                 .isPresent();
     return StateLimits.estimateRestoreNanos(stateBytes)
-            * (mayHaveUnreportedSpills ? SPILLED_RESTORE_FACTOR : 1)
-        + StateLimits.estimateSpilledRestoreNanos(
-            knownLoads.stream().mapToLong(TaskLoad::spilledKeyCount).sum());
+        * (mayHaveUnreportedSpills ? SPILLED_RESTORE_FACTOR : 1);
   }
 
   private Optional<String> findCause(LeaderInput.Load report, List<TaskLoad> lateTasks) {

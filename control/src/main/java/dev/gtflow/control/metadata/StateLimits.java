@@ -8,9 +8,6 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 public final class StateLimits {
   private static final long RESTORE_BYTES_PER_SECOND = 100 << 20;
 
-  /** See journal/bug-status-ignores-spilled-keys.md. */
-  private static final long RESTORE_SPILLED_KEYS_PER_SECOND = 10_000;
-
   /** Input pauses only after the limit is passed, and recorded sizes are approximate. */
   private static final int OVERSHOOT_DIVISOR = 10;
 
@@ -22,11 +19,6 @@ public final class StateLimits {
     // A table that has just doubled may exceed the limit by itself, and must still run somewhere.
     long overshootBytes = usedBytes == 0 ? limitBytes : limitBytes / OVERSHOOT_DIVISOR;
     return taskBytes == 0 || usedBytes + taskBytes - limitBytes <= overshootBytes;
-  }
-
-  /** Returns the time that {@code keyCount} spilled keys add to a restore. */
-  public static long estimateSpilledRestoreNanos(long keyCount) {
-    return MILLISECONDS.toNanos(keyCount * 1000 / RESTORE_SPILLED_KEYS_PER_SECOND);
   }
 
   public static long estimateRestoreNanos(long stateBytes) {

@@ -1,8 +1,5 @@
 package dev.gtflow.protocol.cluster;
 
-import dev.gtflow.protocol.wire.FormatLevel;
-import dev.gtflow.protocol.wire.Since;
-
 /**
  * One sample of a running task, from which the controller judges its node.
  *
@@ -10,6 +7,7 @@ import dev.gtflow.protocol.wire.Since;
  * @param commitMillis the longest time that a recent checkpoint took to become durable; 0 if it
  *     wrote none
  * @param busyPermille the share of the time that its thread works
+ * @param stateBytes the keyed state that cannot be evicted, such as broadcast tables
  */
 public record TaskLoad(
     TaskId task,
@@ -18,8 +16,7 @@ public record TaskLoad(
     long inputBytesPerSecond,
     long commitMillis,
     int busyPermille,
-    long stateBytes,
-    @Since(FormatLevel.V3) long spilledKeyCount) {
+    long stateBytes) {
   public boolean isActive() {
     return commitMillis > 0 || inputBytesPerSecond > 0;
   }

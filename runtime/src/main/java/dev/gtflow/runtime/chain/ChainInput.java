@@ -68,9 +68,10 @@ public final class ChainInput {
    */
   public boolean isBlockedByState() {
     StateMemory memory = invocation.store.getNodeMemory();
-    return Math.min(usedReserveBytes, invocation.store.getSpillPolicy().getGrowthBytes())
-            > memory.getLimitBytes() / STATE_RESERVE_DIVISOR
-        && memory.isShareExhausted();
+    return invocation.store.getLog().isBacklogged()
+        || (Math.min(usedReserveBytes, invocation.store.getLog().getGrowthBytes())
+                > memory.getLimitBytes() / STATE_RESERVE_DIVISOR
+            && memory.isShareExhausted());
   }
 
   /**

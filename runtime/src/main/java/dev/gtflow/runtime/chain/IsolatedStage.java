@@ -9,9 +9,7 @@ import dev.gtflow.api.internal.plan.StageCode;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.protocol.range.HashRange;
-import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.state.KeyedStore;
-import dev.gtflow.runtime.state.SpillFile;
 import dev.gtflow.runtime.state.StateMemory;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -37,16 +35,12 @@ public final class IsolatedStage {
     inputs =
         IntStream.range(0, inputCount).mapToObj(index -> runner.createInput(index, null)).toList();
     invocation.store.open();
-    invocation.store.finishReplay();
+    invocation.store.getLog().finishReplay();
   }
 
   /** Creates a store that has no memory limit and no disk. */
   public static KeyedStore createStore(long hashSeed) {
-    KeyedStore store =
-        new KeyedStore(
-            new StateMemory(Long.MAX_VALUE), new SpillFile(new FullDisk(), "spill"), hashSeed);
-    store.setFormatLevelSource(() -> FormatLevel.CURRENT);
-    return store;
+    return KeyedStore.createInMemory(new StateMemory(Long.MAX_VALUE), hashSeed);
   }
 
   public Class<?> getOperatorClass() {

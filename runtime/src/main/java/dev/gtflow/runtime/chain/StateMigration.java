@@ -5,6 +5,7 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.internal.evolution.MigrationRules;
 import dev.gtflow.api.internal.evolution.SchemaResolver;
 import dev.gtflow.api.internal.evolution.ValueConverter;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -77,6 +79,8 @@ public final class StateMigration {
   /** Each copies one state of the selected key, and runs its argument after every entry. */
   private final List<Consumer<Runnable>> copiers = new ArrayList<>();
 
+  private long convertedKeyCount;
+
   /** Declares the old states in the new store {@code source}, which can then be restored. */
   public StateMigration(
       ChainPlan oldChain,
@@ -114,38 +118,50 @@ public final class StateMigration {
   }
 
   /** Copies every key. Only a snapshot of the target, which must follow, holds the copies. */
-  public void convertState(Runnable memoryCheck) {
-    source.finishReplay();
-    int keyCount = 0;
-    for (KeyScan scan = new KeyScan(source); scan.trySelectNextKey(); ) {
-      byte[] key = source.copyCurrentKey();
-      target.selectKey(key, 0, key.length);
-      Runnable limitChanges =
-          () -> {
-            if (target.isCheckpointNeeded()) {
-              discardChanges(memoryCheck);
-              target.selectKey(key, 0, key.length);
-            }
-          };
-      copiers.forEach(copier -> copier.accept(limitChanges));
-      if (++keyCount % KEYS_PER_SECTION == 0) {
-        discardChanges(memoryCheck);
-      }
+  public CompletableFuture<Void> convertState() {
+    source.getLog().finishReplay();
+    KeyScan scan = new KeyScan(source);
+    return target
+        .getLog()
+        .runSteps(() -> tryConvertKey(scan))
+        .thenRun(
+            () -> {
+              sharedEntries.convertEntries(
+                  () -> {
+                    if (target.hasManyChanges()) {
+                      discardChanges();
+                    }
+                  });
+              discardChanges();
+            });
+  }
+
+  private boolean tryConvertKey(KeyScan scan) {
+    if (!scan.trySelectNextKey()) {
+      return false;
     }
-    sharedEntries.convertEntries(
+    byte[] key = source.copyCurrentKey();
+    if (!source.getLog().isImportedKey(Text.wrap(key, 0, key.length))) {
+      return true;
+    }
+    target.selectKey(key, 0, key.length);
+    Runnable limitChanges =
         () -> {
-          if (target.isCheckpointNeeded()) {
-            discardChanges(memoryCheck);
+          if (target.hasManyChanges()) {
+            discardChanges();
+            target.selectKey(key, 0, key.length);
           }
-        });
-    // Replayed after an earlier epoch's snapshot, a pending append would cut off its list's head.
-    discardChanges(() -> {});
+        };
+    copiers.forEach(copier -> copier.accept(limitChanges));
+    if (++convertedKeyCount % KEYS_PER_SECTION == 0) {
+      discardChanges();
+    }
+    return true;
   }
 
   /** A section holds all changes in one array, so it must not wait for the end of a large key. */
-  private void discardChanges(Runnable memoryCheck) {
-    target.writeSection().onDurable().run();
-    memoryCheck.run();
+  private void discardChanges() {
+    target.getLog().discardChanges();
   }
 
   private static boolean hasState(Stage stage) {

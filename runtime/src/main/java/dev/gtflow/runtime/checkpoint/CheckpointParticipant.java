@@ -39,4 +39,14 @@ public interface CheckpointParticipant extends SectionConsumer {
 
   /** Returns false from {@link #beginSnapshot} until the last slice of the pass is written. */
   boolean isSnapshotComplete();
+
+  /** Returns whether a pass must start, whatever the size of the log. */
+  default boolean isSnapshotNeeded() {
+    return false;
+  }
+
+  /** Returns what the last pass has written outside the log, which adds to its cost. */
+  default long getExternalSnapshotBytes() {
+    return 0;
+  }
 }

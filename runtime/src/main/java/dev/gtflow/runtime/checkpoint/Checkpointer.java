@@ -96,7 +96,7 @@ public final class Checkpointer implements Committer {
   @Override
   public boolean hasChanges() {
     for (CheckpointParticipant participant : participants.values()) {
-      if (participant.hasChanges()) {
+      if (participant.hasChanges() || participant.isSnapshotNeeded()) {
         return true;
       }
     }
@@ -106,7 +106,7 @@ public final class Checkpointer implements Committer {
   @Override
   public boolean canDeferChanges() {
     for (CheckpointParticipant participant : participants.values()) {
-      if (participant.hasUrgentChanges()) {
+      if (participant.hasUrgentChanges() || participant.isSnapshotNeeded()) {
         return false;
       }
     }
@@ -128,7 +128,9 @@ public final class Checkpointer implements Committer {
   @Override
   public CompletableFuture<Void> commit() {
     int flags = 0;
-    if (!isInSnapshotPass && snapshotPolicy.isSnapshotDue()) {
+    if (!isInSnapshotPass
+        && (snapshotPolicy.isSnapshotDue()
+            || participants.values().stream().anyMatch(CheckpointParticipant::isSnapshotNeeded))) {
       flags |= CheckpointFragment.BEGINS_SNAPSHOT;
       isSnapshotRequested = false;
       isInSnapshotPass = true;
@@ -147,7 +149,13 @@ public final class Checkpointer implements Committer {
       durabilityActions.add(() -> log.trim(trimIndex));
       durabilityActions.add(snapshotCounter::increment);
     }
-    return appendCheckpoint(body, flags).thenRun(() -> durabilityActions.forEach(Runnable::run));
+    CompletableFuture<Void> durable = appendCheckpoint(body, flags);
+    if ((flags & CheckpointFragment.ENDS_SNAPSHOT) != 0) {
+      participants
+          .values()
+          .forEach(each -> snapshotPolicy.addPassCost(each.getExternalSnapshotBytes()));
+    }
+    return durable.thenRun(() -> durabilityActions.forEach(Runnable::run));
   }
 
   /** Appends a checkpoint with only {@code section}, which may use the reserve of full disks. */

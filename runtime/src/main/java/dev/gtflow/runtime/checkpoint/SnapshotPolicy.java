@@ -33,6 +33,11 @@ final class SnapshotPolicy {
     deltaCost = source.deltaCost;
   }
 
+  /** Adds to the cost of the pass that has just ended. */
+  void addPassCost(long byteCount) {
+    lastPassCost += byteCount;
+  }
+
   void requestSnapshot() {
     deltaCost = Long.MAX_VALUE / 2;
   }

@@ -169,6 +169,10 @@ final class EntryPage {
     }
   }
 
+  void trimCapacity() {
+    bytes = Arrays.copyOf(bytes, end);
+  }
+
   private void finishRemoval() {
     if (end > 0) {
       firstPosition = Subkeys.getPosition(getSubkey(0));
@@ -191,9 +195,9 @@ final class EntryPage {
   private void moveTail(int fromOffset, int toOffset) {
     int newEnd = Math.addExact(toOffset, end - fromOffset);
     if (newEnd > bytes.length) {
-      bytes =
-          Arrays.copyOf(
-              bytes, Math.max(newEnd, Math.min(2 * bytes.length, EntryPages.MAX_PAGE_BYTES)));
+      // A page that is appended to will probably fill.
+      int capacity = bytes.length + (fromOffset == end ? bytes.length : bytes.length / 8);
+      bytes = Arrays.copyOf(bytes, Math.max(newEnd, Math.min(capacity, EntryPages.MAX_PAGE_BYTES)));
     }
     System.arraycopy(bytes, fromOffset, bytes, toOffset, end - fromOffset);
     end = newEnd;

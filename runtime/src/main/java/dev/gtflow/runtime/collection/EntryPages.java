@@ -41,8 +41,19 @@ final class EntryPages {
     return presentCount;
   }
 
-  boolean isEmpty() {
-    return pageCount == 0;
+  /** There must be an entry. */
+  long getFirstPosition() {
+    return pages[0].getFirstPosition();
+  }
+
+  /** There must be an entry. */
+  long findLastPosition() {
+    EntryPage page = pages[pageCount - 1];
+    int entry = 0;
+    while (page.skipEntry(entry) < page.getEnd()) {
+      entry = page.skipEntry(entry);
+    }
+    return Subkeys.getPosition(page.getSubkey(entry));
   }
 
   @Nullable View findEntry(Text subkey, long position) {
@@ -210,6 +221,7 @@ final class EntryPages {
     if (entry < page.getEnd()) {
       insertPage(index + 1, page.copyEntries(entry, page.getEnd()));
       page.removeEntries(entry, page.getEnd());
+      page.trimCapacity();
     }
   }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One key's ordered map, large map or long list. Memory holds the changes since the last flush, and
- * the bounds of the stored positions. It also holds the other entries for as long as it has all.
+ * the bounds of the stored positions. It also holds other entries while memory is plentiful.
  *
  * <pre>
  * update = unlogged ranges, unflushed ranges, stored bounds, size, head index, entry*, 0
@@ -29,6 +29,30 @@ public final class LargeCollection {
 
   private static final int READ_AHEAD_BYTES = 1 << 10;
   private static final Text NO_VALUE = Text.of("");
+
+  /** Puts range deletions between the entries, as {@link StoredEntries.Writer} demands. */
+  private static final class OrderedWriter {
+    private final StoredEntries.Writer writer;
+    private final long[] ranges;
+    private int nextIndex;
+
+    OrderedWriter(StoredEntries.Writer writer, long[] ranges) {
+      this.writer = writer;
+      this.ranges = ranges;
+    }
+
+    void writeEntry(Text subkey, @Nullable Text value) {
+      writeRanges(Subkeys.getPosition(subkey));
+      writer.writeEntry(subkey, value);
+    }
+
+    /** Writes the ranges that start at or below {@code position}. */
+    void writeRanges(long position) {
+      for (; nextIndex < ranges.length && ranges[nextIndex] <= position; nextIndex += 2) {
+        writer.deleteRange(ranges[nextIndex], ranges[nextIndex + 1]);
+      }
+    }
+  }
 
   /** The entry count of a map or list. An ordered map's is 0, since its writes read nothing. */
   public long size;
@@ -45,6 +69,8 @@ public final class LargeCollection {
 
   /** Whether {@link #pages} have every stored entry. */
   private boolean mirrorsStoredEntries = true;
+
+  private boolean hasTriedLoading;
 
   /** The range deletions that no checkpoint holds. */
   private long[] unloggedRanges = PositionRanges.NONE;
@@ -76,14 +102,40 @@ public final class LargeCollection {
     return hasStoredEntries() || unflushedRanges.length > 0;
   }
 
-  /** Returns a view that is valid until the next change. */
+  /** Returns a view that is valid until the next change. What it reads stays in memory. */
   public @Nullable Text findValue(Text subkey, StoredEntries stored) {
     long position = Subkeys.getPosition(subkey);
     EntryPages.View entry = pages.findEntry(subkey, position);
     if (entry != null) {
       return entry.isRemoved() ? null : entry.value();
     }
-    return isComplete() || !mayBeStored(position) ? null : stored.findValue(subkey);
+    if (isComplete() || !mayBeStored(position)) {
+      return null;
+    }
+    Text value = stored.findValue(subkey);
+    putEntry(0, subkey, position, value);
+    return value;
+  }
+
+  /** Reads all stored entries unless they exceed {@code maxBytes}, so that no lookup need read. */
+  public void tryLoadEntries(StoredEntries stored, long maxBytes) {
+    if (isComplete() || hasTriedLoading) {
+      return;
+    }
+    hasTriedLoading = true;
+    mirrorsStoredEntries = true;
+    long limitBytes = pages.getHeapBytes() + maxBytes;
+    stored.scanEntries(
+        Subkeys.createLowest(minStoredPosition),
+        maxStoredPosition,
+        (subkey, value) -> {
+          long position = Subkeys.getPosition(subkey);
+          if (mayBeStored(position) && pages.findEntry(subkey, position) == null) {
+            putEntry(0, subkey, position, value);
+          }
+          mirrorsStoredEntries = pages.getHeapBytes() <= limitBytes;
+          return mirrorsStoredEntries;
+        });
   }
 
   /** Like {@link #findValue}, for a reader that will continue with the following entries. */
@@ -120,6 +172,11 @@ public final class LargeCollection {
     }
   }
 
+  /** Sets an entry that no checkpoint of this task will hold. */
+  public void importEntry(Text subkey, Text value) {
+    putEntry(UNFLUSHED, subkey, Subkeys.getPosition(subkey), value);
+  }
+
   /** Removes the entries of the positions from {@code first} to {@code last}. It reads nothing. */
   public void removeRange(long first, long last, @Nullable Consumer<Runnable> undoLog) {
     List<EntryPage> droppedPages = null;
@@ -139,13 +196,7 @@ public final class LargeCollection {
     unloggedRanges = PositionRanges.NONE;
     PositionRanges.writeRanges(isFull ? unflushedRanges : PositionRanges.NONE, encoder);
     // Within one flush interval, a replay derives the bounds from the range deletions.
-    encoder.writeBoolean(isFull && hasStoredEntries());
-    if (isFull && hasStoredEntries()) {
-      encoder.writeLong(minStoredPosition);
-      encoder.writeUnsigned(maxStoredPosition - minStoredPosition);
-    }
-    encoder.writeUnsigned(size);
-    encoder.writeUnsigned(headIndex);
+    writeHeader(isFull, encoder);
     int writtenFlag = isFull ? UNFLUSHED : UNLOGGED;
     pages.editEntries(
         isFull,
@@ -190,27 +241,38 @@ public final class LargeCollection {
     }
   }
 
-  /**
-   * Writes all that runs lack, which must be readable before the next read. The entries stay in
-   * memory only if {@code keepsEntries} and memory has all of them.
-   */
-  public void flushEntries(StoredEntries.Writer writer, boolean keepsEntries) {
-    for (int index = 0; index < unflushedRanges.length; index += 2) {
-      writer.deleteRange(unflushedRanges[index], unflushedRanges[index + 1]);
+  /** Returns whether a flush needs {@link #flushEntries}, or a full update can hold everything. */
+  public boolean needsOwnEntries(int maxInlineBytes) {
+    return usesRuns() || pages.getHeapBytes() > maxInlineBytes;
+  }
+
+  /** Writes the full update that holds after {@link #flushEntries}, which must follow. */
+  public void writeFlushedUpdate(Encoder encoder) {
+    if (pages.getPresentCount() > 0) {
+      mirrorsStoredEntries = isComplete();
+      widenStoredBounds(pages.getFirstPosition());
+      widenStoredBounds(pages.findLastPosition());
     }
-    mirrorsStoredEntries = keepsEntries && isComplete();
+    PositionRanges.writeRanges(PositionRanges.NONE, encoder);
+    PositionRanges.writeRanges(PositionRanges.NONE, encoder);
+    writeHeader(/* includesBounds= */ true, encoder);
+    encoder.writeUnsigned(0);
+  }
+
+  /** Writes all that runs lack, which must be readable before the next read. */
+  public void flushEntries(StoredEntries.Writer writer, boolean keepsEntries) {
+    OrderedWriter ordered = new OrderedWriter(writer, unflushedRanges);
+    mirrorsStoredEntries &= keepsEntries;
     pages.editEntries(
         /* includesLogged= */ true,
         (flags, subkey, value) -> {
-          if ((flags & REMOVED) != 0) {
-            writer.writeEntry(subkey, null);
-            return DROP;
-          } else if ((flags & UNFLUSHED) != 0) {
-            writer.writeEntry(subkey, value);
-            widenStoredBounds(Subkeys.getPosition(subkey));
+          boolean isRemoved = (flags & REMOVED) != 0;
+          if ((flags & UNFLUSHED) != 0) {
+            ordered.writeEntry(subkey, isRemoved ? null : value);
           }
-          return mirrorsStoredEntries ? 0 : DROP;
+          return keepsEntries && !isRemoved ? 0 : DROP;
         });
+    ordered.writeRanges(Long.MAX_VALUE);
     unloggedRanges = PositionRanges.NONE;
     unflushedRanges = PositionRanges.NONE;
     readAhead = null;
@@ -248,6 +310,16 @@ public final class LargeCollection {
     }
     long last = index < unflushedRanges.length ? unflushedRanges[index] - 1 : Long.MAX_VALUE;
     return first > maxStoredPosition ? null : new long[] {first, Math.min(last, maxStoredPosition)};
+  }
+
+  private void writeHeader(boolean includesBounds, Encoder encoder) {
+    encoder.writeBoolean(includesBounds && hasStoredEntries());
+    if (includesBounds && hasStoredEntries()) {
+      encoder.writeLong(minStoredPosition);
+      encoder.writeUnsigned(maxStoredPosition - minStoredPosition);
+    }
+    encoder.writeUnsigned(size);
+    encoder.writeUnsigned(headIndex);
   }
 
   private boolean hasStoredEntries() {

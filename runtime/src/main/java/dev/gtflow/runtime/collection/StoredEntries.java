@@ -6,7 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The entries that runs hold for one collection. Reads may block. */
 public interface StoredEntries {
-  /** Receives the changes of one collection: its range deletions, and then its entries in order. */
+  /**
+   * Receives the changes of one collection: in order, with a range deletion at its first position.
+   */
   interface Writer {
     /** Deletes the stored entries of the positions from {@code first} to {@code last}. */
     void deleteRange(long first, long last);

@@ -2,7 +2,6 @@ package dev.gtflow.runtime.collection;
 
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.codec.Words;
-import java.util.Arrays;
 
 /**
  * A subkey identifies an entry of one collection, and sorts by its unsigned bytes. Its
@@ -39,7 +38,8 @@ public final class Subkeys {
 
   /** Returns the lowest subkey above {@code subkey}. */
   static Text createSuccessor(Text subkey) {
-    return Text.wrap(
-        Arrays.copyOf(subkey.toByteArray(), subkey.getLength() + 1), 0, subkey.getLength() + 1);
+    byte[] bytes = new byte[subkey.getLength() + 1];
+    System.arraycopy(subkey.getArray(), subkey.getOffset(), bytes, 0, subkey.getLength());
+    return Text.wrap(bytes, 0, bytes.length);
   }
 }

@@ -7,6 +7,7 @@ import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.runtime.monitor.TaskStatus;
 import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.KeyedStore;
+import dev.gtflow.runtime.state.StateLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleSupplier;
@@ -57,6 +58,22 @@ final class TaskGauges {
               () -> store.getListSizes().getOrDefault(stateName, 0L),
               appendLabels("state", stateName)));
     }
+  }
+
+  void addStateGauges(KeyedStore store) {
+    StateLog log = store.getLog();
+    addTaskGauge("state_memory_bytes", "Keyed state in memory.", store::getReportedBytes);
+    addTaskGauge("state_run_bytes", "One copy of the runs.", () -> log.getStatistics().runBytes());
+    addTaskGauge(
+        "state_compaction_debt_bytes",
+        "Runs that are overdue for a merge.",
+        () -> log.getStatistics().debtBytes());
+    addTaskGauge("state_key_misses", "Keys that were looked up in the runs.", log::getMissCount);
+    addTaskGauge("state_reads", "Waits for stored state.", () -> log.getStatistics().waitCount());
+    addTaskGauge(
+        "state_read_seconds",
+        "Total time of the waits for stored state.",
+        () -> log.getStatistics().waitNanos() / 1e9);
   }
 
   void addRecordCountGauges(Supplier<List<RecordCount>> counts) {

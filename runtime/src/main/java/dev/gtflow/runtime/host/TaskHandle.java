@@ -68,7 +68,6 @@ final class TaskHandle {
       StateMemory stateMemory,
       ReplayLimiter replayLimiter,
       TickSchedule ticks,
-      long serialNumber,
       @Nullable LogFollower follower) {
 
     this.spec = spec;
@@ -77,7 +76,7 @@ final class TaskHandle {
     phase = TaskPhase.of(services.cluster().findJob(spec.id().jobId()).orElseThrow());
     mailbox = new TaskMailbox(services.getMainLoop(), ticks, spec.settings().wakeUpBytes());
     resources = new TaskResources(spec, services, mailbox, replayLimiter, follower, this::stop);
-    task = new Task(spec, phase, services, resources, stateMemory, spec.getSpillPath(serialNumber));
+    task = new Task(spec, phase, services, resources, stateMemory);
     task.setFeatureLevel(services.cluster().getFeatureLevel());
   }
 
@@ -185,10 +184,6 @@ final class TaskHandle {
 
   /** Returns false if the mailbox is full. */
   boolean offer(Consumer<Task> action, int byteCount, boolean isBatched) {
-    // Senders keep probing a blocked task, so the report is repeated for as long as it matters.
-    if (getMonitor().hasDiskFault(services.getMainLoop().nowNanos())) {
-      services.failureReporter().reportCommitStall(spec.id(), spec.epoch());
-    }
     return mailbox.offer(() -> action.accept(task), byteCount, isBatched);
   }
 

@@ -35,6 +35,7 @@ import org.slf4j.LoggerFactory;
  * of their receivers' owners. Main loop only.
  */
 public final class TaskHost {
+  private static final String SPILL_DIRECTORY = "spill";
 
   private final NodeServices services;
   private final JobCodeLoader codeLoader;
@@ -50,7 +51,6 @@ public final class TaskHost {
   private final StandbyTable standbys;
   private final JobEvictor evictor;
   private final boolean hasHotStandbys;
-  private long startedTaskCount;
 
   public TaskHost(
       NodeServices services,
@@ -138,12 +138,12 @@ public final class TaskHost {
         job.get(), JobDefinitions.decodeDefinition(job.get()).plan(), timeoutNanos);
   }
 
-  /** Spill files only cache what the checkpoint logs hold, so an earlier run's are useless. */
+  /** An earlier release has left these files, which only cached what the checkpoint logs hold. */
   private void deleteSpillFiles() {
     Disk disk = services.environment().getDisk();
     try {
-      for (String name : disk.list(TaskSpec.SPILL_DIRECTORY)) {
-        disk.delete(TaskSpec.SPILL_DIRECTORY + "/" + name);
+      for (String name : disk.list(SPILL_DIRECTORY)) {
+        disk.delete(SPILL_DIRECTORY + "/" + name);
       }
     } catch (IOException e) {
       // The self-check reports a broken disk.
@@ -224,9 +224,7 @@ public final class TaskHost {
                     tasks.getIntervalLimitNanos(spec.id().jobId()),
                     CheckpointSchedule.computeIntervalLimitNanos(
                         stripeWidth, services.logService().getCommitLatencyNanos())));
-    TaskHandle handle =
-        new TaskHandle(
-            spec, services, stateMemory, replayLimiter, ticks, startedTaskCount++, follower);
+    TaskHandle handle = new TaskHandle(spec, services, stateMemory, replayLimiter, ticks, follower);
     handle.start(
         codeLoader,
         plugins,

@@ -243,6 +243,7 @@ final class TaskResources implements HostPort {
   public void addChainGauges(KeyedStore store, Supplier<List<RecordCount>> recordCounts) {
     mainLoop.checkCurrentThread();
     gauges.addListGauges(store);
+    gauges.addStateGauges(store);
     gauges.addRecordCountGauges(recordCounts);
   }
 

@@ -17,7 +17,6 @@ public final class TaskMeter {
 
   private volatile long busyNanos;
   private volatile long stateBytes;
-  private volatile long spilledKeyCount;
   private volatile CommitTiming commitTiming = CommitTiming.NONE;
 
   /** Since the last sample. On a lossy link most commits are fast, so the last one shows little. */
@@ -37,12 +36,10 @@ public final class TaskMeter {
   }
 
   /** Called on the task's loop, after it has worked for {@code workNanos}. */
-  public void recordWork(
-      long workNanos, long usedStateBytes, long spilledKeyCount, CommitTiming timing) {
+  public void recordWork(long workNanos, long pinnedStateBytes, CommitTiming timing) {
     long totalNanos = busyNanos + workNanos;
     busyNanos = totalNanos;
-    stateBytes = usedStateBytes;
-    this.spilledKeyCount = spilledKeyCount;
+    stateBytes = pinnedStateBytes;
     if (timing.lastEndNanos() != commitTiming.lastEndNanos()) {
       longestCommitNanos.accumulateAndGet(timing.lastDurationNanos(), Math::max);
     }
@@ -94,8 +91,7 @@ public final class TaskMeter {
         (long) inputBytesPerSecond,
         computeCommitMillis(nowNanos),
         getBusyPermille(),
-        stateBytes,
-        spilledKeyCount);
+        stateBytes);
   }
 
   private long computeCommitMillis(long nowNanos) {

@@ -7,7 +7,6 @@ import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.runtime.guard.JobThread;
 import dev.gtflow.runtime.spec.TaskSpec;
-import dev.gtflow.runtime.state.SpillFile;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -25,10 +24,10 @@ public final class TaskMonitor {
   /** The time of the oldest uncommitted change if there is none. */
   public static final long NO_CHANGE = -1;
 
+  private static final long NOT_READING = Long.MAX_VALUE;
   private static final long NOT_IN_USER_CODE = -1;
   private static final long USER_CODE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
-  private static final long DISK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long SLOW_ACCESS_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long BLOCKED_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long RESTORE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The task as of its last completed action; see {@link TaskStatus}. */
@@ -42,7 +41,6 @@ public final class TaskMonitor {
       long oldestChangeNanos) {}
 
   private final TaskSpec spec;
-  private final SpillFile spillFile;
   private final long startNanos;
   private final TaskMeter meter;
   private volatile Progress progress =
@@ -51,26 +49,19 @@ public final class TaskMonitor {
   private volatile Supplier<List<RecordCount>> recordCounts = List::of;
   private volatile Supplier<List<EventTimeProgress>> eventTimeProgress = List::of;
   private volatile Supplier<List<String>> hotKeys = List::of;
+  private volatile long readStartNanos = NOT_READING;
   private volatile long userCodeStartNanos = NOT_IN_USER_CODE;
-  private long diskSampleNanos;
-  private long sampledAccessCount;
-  private boolean wasDiskSlow;
 
-  public TaskMonitor(TaskSpec spec, SpillFile spillFile, long startNanos) {
+  public TaskMonitor(TaskSpec spec, long startNanos) {
     this.spec = spec;
-    this.spillFile = spillFile;
+
     this.startNanos = startNanos;
-    diskSampleNanos = startNanos;
+
     meter = new TaskMeter(startNanos);
   }
 
   public TaskMeter getMeter() {
     return meter;
-  }
-
-  /** Returns whether the task needs a disk that does not work. */
-  public boolean hasDiskFault(long nowNanos) {
-    return isBlockedOnDisk(nowNanos) || spillFile.hasFailedWrite();
   }
 
   public long getStartNanos() {
@@ -110,34 +101,33 @@ public final class TaskMonitor {
     userCodeStartNanos = NOT_IN_USER_CODE;
   }
 
-  public long getUserCodeNanos(long nowNanos) {
+  /** The time of a blocking read of stored state does not count as that of job code. */
+  public void beginStateRead(long nowNanos) {
+    readStartNanos = nowNanos;
+  }
+
+  public void endStateRead(long nowNanos) {
     long entryNanos = userCodeStartNanos;
-    return entryNanos == NOT_IN_USER_CODE ? 0 : nowNanos - entryNanos;
-  }
-
-  boolean isBlockedOnDisk(long nowNanos) {
-    return spillFile.isAccessingDisk()
-        && getUserCodeNanos(nowNanos) >= DISK_TIMEOUT_NANOS
-        && isDiskSlow(nowNanos);
-  }
-
-  /** A call that spills many keys is long also on a healthy disk. */
-  private synchronized boolean isDiskSlow(long nowNanos) {
-    long elapsedNanos = Math.min(nowNanos - diskSampleNanos, getUserCodeNanos(nowNanos));
-    if (elapsedNanos >= DISK_TIMEOUT_NANOS) {
-      long accessCount = spillFile.getAccessCount();
-      wasDiskSlow = (accessCount - sampledAccessCount) * SLOW_ACCESS_NANOS < elapsedNanos;
-      sampledAccessCount = accessCount;
-      diskSampleNanos = nowNanos;
+    if (entryNanos != NOT_IN_USER_CODE) {
+      userCodeStartNanos = entryNanos + nowNanos - readStartNanos;
     }
-    return wasDiskSlow;
+    readStartNanos = NOT_READING;
+  }
+
+  public long getUserCodeNanos(long nowNanos) {
+    long readNanos = readStartNanos;
+    long entryNanos = userCodeStartNanos;
+    return entryNanos == NOT_IN_USER_CODE
+        ? 0
+        : Math.max(0, Math.min(nowNanos, readNanos) - entryNanos);
   }
 
   public Optional<TaskLoad> sampleLoad(long nowNanos, long intervalNanos) {
     Progress current = progress;
     boolean isStalled = current.stallCause().isPresent();
     // A task in a long call of job code cannot finish commits, which says nothing about its node.
-    return current.state() == TaskState.RUNNING && getUserCodeNanos(nowNanos) < DISK_TIMEOUT_NANOS
+    return current.state() == TaskState.RUNNING
+            && getUserCodeNanos(nowNanos) < BLOCKED_TIMEOUT_NANOS
         ? Optional.of(meter.takeSample(spec.id(), spec.epoch(), nowNanos, intervalNanos, isStalled))
         : Optional.empty();
   }
@@ -183,9 +173,10 @@ public final class TaskMonitor {
   }
 
   private Optional<String> findBlockedUserCode(long nowNanos) {
-    if (isBlockedOnDisk(nowNanos)) {
-      return Optional.of("slow disk: the task is waiting for its spill file");
+    if (readStartNanos < nowNanos - BLOCKED_TIMEOUT_NANOS) {
+      return Optional.of("the task is waiting for servers to return its stored state");
     }
+
     long blockedNanos = getUserCodeNanos(nowNanos);
     return blockedNanos < USER_CODE_TIMEOUT_NANOS
         ? Optional.empty()

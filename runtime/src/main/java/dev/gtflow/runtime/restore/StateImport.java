@@ -11,9 +11,7 @@ import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.api.internal.plan.Migration;
 import dev.gtflow.api.internal.plan.OrderOrigins;
 import dev.gtflow.api.internal.plan.Routing;
-import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.cluster.TaskId;
-import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.protocol.wire.Bytes;
@@ -29,7 +27,6 @@ import dev.gtflow.runtime.checkpoint.SectionNames;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.KeyedStore;
-import dev.gtflow.runtime.state.StateMemory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -56,7 +53,6 @@ public final class StateImport {
   private final OperatorChain operators;
   private final KeyedStore store;
   private final InputBacklog inputBacklog;
-  private final StateMemory memory;
   private final Function<TaskId, RestoreSource> checkpointsByTask;
   private final ChainPlan newChain;
   private final RangeMap newRanges;
@@ -77,7 +73,6 @@ public final class StateImport {
       OperatorChain operators,
       KeyedStore store,
       InputBacklog inputBacklog,
-      StateMemory memory,
       Function<TaskId, RestoreSource> checkpointsByTask,
       Supplier<KeyedStore> storeFactory) {
     this.storeFactory = storeFactory;
@@ -85,7 +80,7 @@ public final class StateImport {
     this.operators = operators;
     this.store = store;
     this.inputBacklog = inputBacklog;
-    this.memory = memory;
+
     this.checkpointsByTask = checkpointsByTask;
     newChain = spec.plan().getChain(spec.id().groupId());
     newRanges = spec.group().getRangeMap();
@@ -133,7 +128,7 @@ public final class StateImport {
                       : CompletableFuture.completedFuture(null));
     }
     return imported
-        .thenRun(store::finishReplay)
+        .thenRun(store.getLog()::finishReplay)
         .thenRun(() -> reroutedMillisByStage.forEach(operators::checkReroutedEvent));
   }
 
@@ -157,12 +152,7 @@ public final class StateImport {
     // Any other partition has none of this task's keys, and its final times do not apply to them.
     boolean isPredecessor = oldRange.overlaps(ownRange);
     SectionConsumer keyedState =
-        section -> {
-          if (isPredecessor) {
-            store.importSection(section, routingHash -> isOwnKey(routingHash, source, oldRange));
-            checkMemory();
-          }
-        };
+        isPredecessor ? createImporter(store, source, oldRange) : section -> {};
     return replayParent(
             source,
             Map.<String, SectionConsumer>of(
@@ -171,6 +161,7 @@ public final class StateImport {
                 InputBacklog.SECTION_NAME,
                 backlog::importSection),
             name -> SectionNames.isChannelSection(name) || isEndpointSection(name))
+        .thenCompose(ignored -> store.getLog().finishImport())
         .thenRun(
             () ->
                 backlog.finishImport(
@@ -199,27 +190,38 @@ public final class StateImport {
       TaskId source, HashRange oldRange, ChainPlan oldChain, MigrationRules rules) {
     KeyedStore oldStore = storeFactory.get();
     StateMigration migration = new StateMigration(oldChain, oldStore, newChain, store, rules);
-    SectionConsumer keyedState =
-        section -> {
-          oldStore.importSection(section, routingHash -> isOwnKey(routingHash, source, oldRange));
-          checkMemory();
-        };
+    SectionConsumer keyedState = createImporter(oldStore, source, oldRange);
     InputBacklog oldBacklog = new InputBacklog();
     return replayParent(
             source,
             Map.of(SectionNames.KEYED_STATE, keyedState, InputBacklog.SECTION_NAME, oldBacklog),
             name -> SectionNames.isChannelSection(name) || isEndpointSection(name))
-        .thenRun(
-            () -> {
+        .thenCompose(
+            ignored -> {
               long waitingCount = oldBacklog.countRecords(Set.of());
               if (waitingCount > 0) {
                 throw new IllegalStateException(
                     "task %s has a backlog of %d records, which a migration cannot convert"
                         .formatted(source, waitingCount));
               }
-              migration.convertState(this::checkMemory);
-              oldStore.close();
+              return migration.convertState().thenRun(oldStore::close);
             });
+  }
+
+  private SectionConsumer createImporter(KeyedStore target, TaskId source, HashRange oldRange) {
+    return new SectionConsumer() {
+      @Override
+      public void restoreSection(Bytes section) {
+        target
+            .getLog()
+            .importSection(section, routingHash -> isOwnKey(routingHash, source, oldRange));
+      }
+
+      @Override
+      public CompletableFuture<Void> awaitCapacity() {
+        return target.getLog().awaitCapacity();
+      }
+    };
   }
 
   private CompletableFuture<Void> replayParent(
@@ -238,14 +240,6 @@ public final class StateImport {
     return name.startsWith("source/")
         || name.startsWith(SectionNames.SOURCE_SAMPLE_PREFIX)
         || name.startsWith("sink/");
-  }
-
-  /** Running tasks may exceed the limit slightly, and their state must still be able to move. */
-  private void checkMemory() {
-    if (memory.getUsedBytes() > memory.getLimitBytes() + memory.getLimitBytes() / 16) {
-      throw new RequestException(
-          AdminErrors.INVALID_REQUEST, "the new task does not fit: " + memory.describeLimit());
-    }
   }
 
   private Optional<BacklogImport.RecordFilter> findRecordFilter(

@@ -25,7 +25,6 @@ public record TaskSpec(
     TaskGroup group,
     ExecutionPlan plan,
     TaskSettings settings) {
-  public static final String SPILL_DIRECTORY = "spill";
 
   /**
    * A task that a reconfiguration does not replace sees a running job, and its {@link TaskPhase}.
@@ -65,10 +64,6 @@ public record TaskSpec(
   /** Returns whether this is a new task of a repartitioning, which only copies and stores state. */
   public boolean isImporting() {
     return job.state() == JobState.IMPORTING && findActiveChain().isPresent();
-  }
-
-  public String getSpillPath(long serialNumber) {
-    return SPILL_DIRECTORY + "/" + id.toString().replace('/', '-') + "-" + serialNumber;
   }
 
   /** Returns whether this replaces {@code previous} directly, and runs the same job version. */

@@ -6,12 +6,12 @@ import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
 import org.jspecify.annotations.Nullable;
 
-/** A column whose content is one object, its cell, for each key that has any. */
-abstract class CellColumn<C> extends UpdatedColumn {
+/** A column whose content is one array, its cell, for each key that has any. */
+abstract class CellColumn extends UpdatedColumn {
   private static final int CACHE_LINE_BYTES = 64;
   private static final int MAX_PREFETCHED_BYTES = 512;
 
-  final SlotArray<C> cells = new SlotArray<>();
+  final SlotArray<byte[]> cells = new SlotArray<>();
 
   private int useCount;
 
@@ -19,12 +19,21 @@ abstract class CellColumn<C> extends UpdatedColumn {
     super(store);
   }
 
-  final @Nullable C findCurrentCell() {
-    C cell = cells.get(store.currentSlot);
+  final byte @Nullable [] findCurrentCell() {
+    byte[] cell = cells.get(store.currentSlot);
     if (cell != null) {
       useCount++;
     }
     return cell;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Cells are changed in place.
+  final void setCell(int slot, byte @Nullable [] cell) {
+    byte[] previous = cells.get(slot);
+    if (previous != cell) {
+      store.account.addBytes(SlotArray.estimateBytes(cell) - SlotArray.estimateBytes(previous));
+      cells.set(slot, cell);
+    }
   }
 
   /** Prefetches only if a good share of the previous batch has used this column. */
@@ -41,10 +50,12 @@ abstract class CellColumn<C> extends UpdatedColumn {
   private long loadCells(int[] slots, int slotCount) {
     long bits = 0;
     for (int index = 0; index < slotCount; index++) {
-      bits += cells.get(slots[index]) instanceof byte[] bytes ? bytes.length : 0;
+      byte[] bytes = cells.get(slots[index]);
+      bits += bytes == null ? 0 : bytes.length;
     }
     for (int index = 0; index < slotCount; index++) {
-      if (cells.get(slots[index]) instanceof byte[] bytes) {
+      byte[] bytes = cells.get(slots[index]);
+      if (bytes != null) {
         for (int position = Math.min(bytes.length, MAX_PREFETCHED_BYTES) - 1;
             position >= 0;
             position -= CACHE_LINE_BYTES) {
@@ -58,6 +69,11 @@ abstract class CellColumn<C> extends UpdatedColumn {
   @Override
   public final boolean isEmpty(int slot) {
     return cells.get(slot) == null;
+  }
+
+  @Override
+  void trimSlots(int slotLimit) {
+    cells.trim(slotLimit);
   }
 
   static void writeOptionalBytes(Encoder encoder, @Nullable Text value) {

@@ -6,38 +6,134 @@ import dev.gtflow.api.codec.Text;
 import dev.gtflow.runtime.collection.EntryScan;
 import dev.gtflow.runtime.collection.LargeCollection;
 import dev.gtflow.runtime.collection.StoredEntries;
-import java.util.concurrent.atomic.AtomicLong;
+import dev.gtflow.runtime.collection.Subkeys;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link LargeCollection} for each key that has one. Methods without a slot use the selected. */
 final class CollectionColumn extends UpdatedColumn {
+  /** Appended to the name of a map or list state, it names the column of its large collections. */
+  static final String NAME_SUFFIX = "#large";
+
+  /** Reading a map of this size takes hardly longer than reading one of its entries. */
+  private static final int MAX_LOADED_ENTRY_COUNT = 1024;
+
+  private static final int MAX_LOADED_BYTES = 64 << 10;
+
   private final SlotArray<LargeCollection> cells = new SlotArray<>();
-  private final AtomicLong totalSize = new AtomicLong();
+  private final byte[] indexBuffer = new byte[Long.BYTES];
   private final Consumer<Runnable> undoLog;
 
-  /** The spilling store has no runs. */
-  private final StoredEntries stored =
-      new StoredEntries() {
-        @Override
-        public @Nullable Text findValue(Text subkey) {
-          return null;
-        }
+  /** The stored entries of the selected key. */
+  private final StoredEntries stored;
 
-        @Override
-        public void scanEntries(Text from, long lastPosition, BiPredicate<Text, Text> visitor) {}
-      };
-
-  CollectionColumn(KeyedStore store) {
+  CollectionColumn(KeyedStore store, String name) {
     super(store);
+    stored =
+        new StoredEntries() {
+          @Override
+          public @Nullable Text findValue(Text subkey) {
+            return store.getStoredEntries(name).findValue(subkey);
+          }
+
+          @Override
+          public void scanEntries(Text from, long lastPosition, BiPredicate<Text, Text> visitor) {
+            store.getStoredEntries(name).scanEntries(from, lastPosition, visitor);
+          }
+        };
     undoLog = this::addUndoAction;
   }
 
   /** Returns a view that is valid until the next change. */
   @Nullable Text findValue(Text subkey) {
     LargeCollection cell = cells.get(store.currentSlot);
-    return cell == null ? null : cell.findValue(subkey, stored);
+    if (cell == null) {
+      return null;
+    }
+    long previousBytes = cell.getHeapBytes();
+    if (cell.size > 0 && cell.size <= MAX_LOADED_ENTRY_COUNT) {
+      cell.tryLoadEntries(stored, MAX_LOADED_BYTES);
+    }
+    Text value = cell.findValue(subkey, stored);
+    finishRead(cell, previousBytes);
+    return value;
+  }
+
+  /** Returns the entry count of a map or list. */
+  long getSize() {
+    LargeCollection cell = cells.get(store.currentSlot);
+    return cell == null ? 0 : cell.size;
+  }
+
+  long getHeadIndex() {
+    LargeCollection cell = cells.get(store.currentSlot);
+    return cell == null ? 0 : cell.headIndex;
+  }
+
+  /** Returns the first element of a list that is not empty. */
+  Text getFirstElement() {
+    LargeCollection cell = getOrCreateCell(store.currentSlot);
+    long previousBytes = cell.getHeapBytes();
+    Text element = cell.findValueInOrder(createSubkey(cell.headIndex), stored);
+    finishRead(cell, previousBytes);
+    return Objects.requireNonNull(element, "the runs lack an element of a list");
+  }
+
+  void appendElement(Text element) {
+    putElement(getHeadIndex() + getSize(), element);
+    setBounds(getHeadIndex(), getSize() + 1);
+  }
+
+  void removeFirstElement() {
+    removeRange(Long.MIN_VALUE, getHeadIndex());
+    setBounds(getHeadIndex() + 1, getSize() - 1);
+  }
+
+  /** {@link #setBounds} must follow. */
+  void putElement(long index, Text element) {
+    putEntry(createSubkey(index), element);
+  }
+
+  /** Sets or removes an entry of a map, whose size requires a lookup. */
+  void putCountedEntry(Text subkey, @Nullable Text value) {
+    boolean wasPresent = findValue(subkey) != null;
+    if (wasPresent || value != null) {
+      putEntry(subkey, value);
+      if (wasPresent != (value != null)) {
+        setBounds(0, getSize() + (wasPresent ? -1 : 1));
+      }
+    }
+  }
+
+  /** Sets a list's head index, and a list's or map's size. */
+  void setBounds(long headIndex, long size) {
+    LargeCollection cell = cells.get(store.currentSlot);
+    if (cell == null) {
+      return;
+    }
+    if (store.isInTransaction()) {
+      long previousHeadIndex = cell.headIndex;
+      long previousSize = cell.size;
+      store.addUndoAction(() -> applyBounds(cell, previousHeadIndex, previousSize));
+    }
+    applyBounds(cell, size == 0 ? 0 : headIndex, size);
+    if (size == 0) {
+      removeRange(Long.MIN_VALUE, Long.MAX_VALUE);
+    }
+  }
+
+  void clear() {
+    setBounds(0, 0);
+  }
+
+  void visitEntries(BiConsumer<Text, Text> visitor) {
+    EntryScan scan = createScan(Long.MIN_VALUE, Long.MAX_VALUE);
+    for (EntryScan.Entry entry = scan.readNext(); entry != null; entry = scan.readNext()) {
+      visitor.accept(entry.subkey(), entry.value());
+    }
   }
 
   EntryScan createScan(long firstPosition, long lastPosition) {
@@ -79,6 +175,55 @@ final class CollectionColumn extends UpdatedColumn {
     return first;
   }
 
+  void importEntry(int slot, Text subkey, Text value) {
+    LargeCollection cell = getOrCreateCell(slot);
+    long previousBytes = cell.getHeapBytes();
+    cell.importEntry(subkey, value);
+    finishUpdate(slot, cell, previousBytes);
+  }
+
+  boolean needsOwnEntries(int slot, int maxInlineBytes) {
+    LargeCollection cell = cells.get(slot);
+    return cell != null && cell.needsOwnEntries(maxInlineBytes);
+  }
+
+  /** Writes this column's part of a head. If it {@link #needsOwnEntries}, those must follow. */
+  void writeHead(int slot, int maxInlineBytes, Encoder encoder) {
+    if (needsOwnEntries(slot, maxInlineBytes)) {
+      getOrCreateCell(slot).writeFlushedUpdate(encoder);
+    } else {
+      writeUpdate(slot, /* isFull= */ true, encoder);
+    }
+  }
+
+  void flushEntries(int slot, StoredEntries.Writer writer, boolean keepsEntries) {
+    LargeCollection cell = getOrCreateCell(slot);
+    long previousBytes = cell.getHeapBytes();
+    cell.flushEntries(writer, keepsEntries);
+    finishUpdate(slot, cell, previousBytes);
+  }
+
+  @Override
+  void evictEntries(int slot) {
+    LargeCollection cell = cells.get(slot);
+    if (cell != null) {
+      long previousBytes = cell.getHeapBytes();
+      cell.evictEntries();
+      finishUpdate(slot, cell, previousBytes);
+    }
+  }
+
+  /** An empty collection may still have range deletions. */
+  @Override
+  boolean hasContent(int slot) {
+    return cells.contains(slot);
+  }
+
+  @Override
+  void trimSlots(int slotLimit) {
+    cells.trim(slotLimit);
+  }
+
   @Override
   public boolean isEmpty(int slot) {
     LargeCollection cell = cells.get(slot);
@@ -106,7 +251,7 @@ final class CollectionColumn extends UpdatedColumn {
   @Override
   public void addToTotal(int slot, int sign) {
     LargeCollection cell = cells.get(slot);
-    totalSize.setOpaque(totalSize.getPlain() + (cell == null ? 0 : sign * cell.size));
+    addToTotalSize(cell == null ? 0 : sign * cell.size);
   }
 
   @Override
@@ -117,11 +262,6 @@ final class CollectionColumn extends UpdatedColumn {
       store.account.addBytes(-cell.getHeapBytes());
       cells.set(slot, null);
     }
-  }
-
-  @Override
-  boolean canSpillKey(int slot) {
-    return true;
   }
 
   private LargeCollection getOrCreateCell(int slot) {
@@ -136,7 +276,32 @@ final class CollectionColumn extends UpdatedColumn {
 
   private void finishChange(LargeCollection cell, long previousBytes) {
     store.account.addBytes(cell.getHeapBytes() - previousBytes);
-    markChanged(store.currentSlot);
+    if (store.getReader().isReading()) {
+      activate();
+    } else {
+      markChanged(store.currentSlot);
+    }
+  }
+
+  /** What a read has loaded cannot be evicted before the next checkpoint. */
+  private void finishRead(LargeCollection cell, long previousBytes) {
+    long addedBytes = cell.getHeapBytes() - previousBytes;
+    if (addedBytes != 0) {
+      store.account.addBytes(addedBytes);
+      store.countChangedBytes((int) Math.max(0, addedBytes));
+    }
+  }
+
+  private void applyBounds(LargeCollection cell, long headIndex, long size) {
+    addToTotalSize(size - cell.size);
+    cell.headIndex = headIndex;
+    cell.size = size;
+  }
+
+  /** Returns a view that is valid until the next call. */
+  private Text createSubkey(long index) {
+    Subkeys.setPosition(indexBuffer, 0, index);
+    return Text.wrap(indexBuffer, 0, Long.BYTES);
   }
 
   private void finishUpdate(int slot, LargeCollection cell, long previousBytes) {

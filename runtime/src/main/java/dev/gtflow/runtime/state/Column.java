@@ -6,8 +6,8 @@ import dev.gtflow.api.codec.Encoder;
 /**
  * One declared state, for all keys.
  *
- * <p>Every update that a column writes is absolute, such as "field 3 is 7". Replay from any entry
- * therefore yields a subset of the true state, and a snapshot is just an update of everything.
+ * <p>Every update that a column writes is absolute, such as "field 3 is 7". A full update therefore
+ * applies to an empty slot as well as to the previous content.
  */
 interface Column {
   boolean isEmpty(int slot);
@@ -24,7 +24,7 @@ interface Column {
     discard(slot);
   }
 
-  /** Adds {@code sign} times the slot's entries to a total that must include spilled keys. */
+  /** Adds {@code sign} times the slot's entries to a total that must include evicted keys. */
   default void addToTotal(int slot, int sign) {}
 
   /** Drops the slot's content, without counting that as a change. */

@@ -1,7 +1,10 @@
 package dev.gtflow.runtime.state;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The named columns of a store, numbered with the row columns first. */
 final class ColumnSet {
@@ -10,6 +13,7 @@ final class ColumnSet {
 
   final List<RowValueState<?>> rowValues = new ArrayList<>();
   private final List<String> names = new ArrayList<>();
+  private final Map<String, UpdatedColumn> deferredColumnsByName = new HashMap<>();
   private int valuesStartWord;
 
   void addColumn(String name, Column column) {
@@ -19,6 +23,20 @@ final class ColumnSet {
     } else {
       names.add(name);
       cellColumns.add((UpdatedColumn) column);
+    }
+  }
+
+  /** Adds {@code column} when it is first written or restored, so that it costs nothing before. */
+  void deferColumn(String name, UpdatedColumn column) {
+    deferredColumnsByName.put(name, column);
+    column.deferActivation(() -> addColumn(name, column));
+  }
+
+  /** Adds the column that stored data names, if it was deferred. */
+  void activateColumn(String name) {
+    UpdatedColumn column = deferredColumnsByName.get(name);
+    if (column != null) {
+      column.activate();
     }
   }
 
@@ -81,6 +99,25 @@ final class ColumnSet {
       }
     }
     return true;
+  }
+
+  /** Returns the nonzero entry counts of lists and maps, by column name. */
+  Map<String, Long> getTotals() {
+    Map<String, Long> totals = new LinkedHashMap<>();
+    for (int index = 0; index < cellColumns.size(); index++) {
+      if (cellColumns.get(index).getTotalSize() != 0) {
+        totals.put(names.get(rowColumns.size() + index), cellColumns.get(index).getTotalSize());
+      }
+    }
+    return totals;
+  }
+
+  void setTotals(Map<String, Long> totals) {
+    for (int index = 0; index < cellColumns.size(); index++) {
+      UpdatedColumn column = cellColumns.get(index);
+      column.addToTotalSize(
+          totals.getOrDefault(names.get(rowColumns.size() + index), 0L) - column.getTotalSize());
+    }
   }
 
   boolean hasCellChanges(int slot) {

@@ -3,6 +3,7 @@ package dev.gtflow.runtime.state;
 import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.operator.MetricCounter;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -54,12 +55,26 @@ public final class CountColumn extends UpdatedColumn implements MetricCounter {
     setCount(slot, 0);
   }
 
+  @Override
+  boolean pinsKey(int slot) {
+    return !isEmpty(slot);
+  }
+
+  Set<Integer> getSlots() {
+    return countsBySlot.keySet();
+  }
+
+  /** Gives the selected key a part of the count. */
+  void setSelectedCount(long count) {
+    setCount(store.currentSlot, count);
+    markChanged(store.currentSlot);
+  }
+
   long getCount(int slot) {
     return countsBySlot.getOrDefault(slot, 0L);
   }
 
-  /** Does not mark a change, so only a snapshot stores it. */
-  void setCount(int slot, long count) {
+  private void setCount(int slot, long count) {
     total.setOpaque(total.getPlain() + count - getCount(slot));
     if (count == 0) {
       countsBySlot.remove(slot);

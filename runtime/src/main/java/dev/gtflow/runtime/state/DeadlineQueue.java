@@ -53,6 +53,13 @@ final class DeadlineQueue {
     siftEntry(size++, slot, deadline);
   }
 
+  /** The slots from {@code slotLimit} on must have no entry. */
+  void trim(int slotLimit) {
+    positions = Arrays.copyOf(positions, Math.min(slotLimit, positions.length));
+    slots = Arrays.copyOf(slots, size);
+    deadlines = Arrays.copyOf(deadlines, size);
+  }
+
   void remove(int slot) {
     if (contains(slot)) {
       int index = positions[slot] - 1;

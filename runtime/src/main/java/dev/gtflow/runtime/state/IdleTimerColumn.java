@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
  * A timer that every record postpones. The deadline is a field of the key's row, so postponing it
  * is one store. The queue keeps an earlier deadline, and learns the true one when that has passed.
  */
-public final class IdleTimerColumn implements IdleTimer, TimerQueue, KeySpiller.Timer {
+public final class IdleTimerColumn implements IdleTimer, TimerQueue, SlotTimer {
   /** The deadline is 0 if the timer is not set. */
   enum Field {
     DEADLINE_MILLIS
@@ -18,15 +18,21 @@ public final class IdleTimerColumn implements IdleTimer, TimerQueue, KeySpiller.
   private final DeadlineQueue queue;
   private final long timeoutMillis;
   private final LongSupplier clock;
-  private final int timerIndex;
+  private final TimerIndex storedIndex;
 
-  IdleTimerColumn(KeyedStore store, RowColumn<Field> row, long timeoutMillis, LongSupplier clock) {
+  IdleTimerColumn(
+      KeyedStore store, String name, RowColumn<Field> row, long timeoutMillis, LongSupplier clock) {
     this.store = store;
     this.row = row;
     this.timeoutMillis = timeoutMillis;
     this.clock = clock;
     queue = new DeadlineQueue(store.account);
-    timerIndex = store.keySpiller.addTimer(this);
+
+    storedIndex = new TimerIndex(store.cache, name, this);
+  }
+
+  TimerIndex getIndex() {
+    return storedIndex;
   }
 
   public long getTimeoutMillis() {
@@ -65,7 +71,12 @@ public final class IdleTimerColumn implements IdleTimer, TimerQueue, KeySpiller.
 
   @Override
   public long getNextDeadline() {
-    return Math.min(queue.getFirstDeadline(), store.keySpiller.index.getFirstDeadline(timerIndex));
+    return Math.min(queue.getFirstDeadline(), storedIndex.getFirstDeadline());
+  }
+
+  @Override
+  public void trimSlots(int slotLimit) {
+    queue.trim(slotLimit);
   }
 
   @Override
@@ -85,11 +96,12 @@ public final class IdleTimerColumn implements IdleTimer, TimerQueue, KeySpiller.
    */
   public boolean hasDueKey(long timeMillis) {
     boolean isDue = hasDueSlot(timeMillis);
-    if (store.keySpiller.index.getFirstDeadline(timerIndex) > timeMillis) {
-      return isDue;
+    while (storedIndex.getFirstDeadline() <= timeMillis
+        && storedIndex.getFirstDeadline() < queue.getFirstDeadline()) {
+      storedIndex.consumeEntries();
+      isDue = hasDueSlot(timeMillis);
     }
-    store.keySpiller.loadEarlierKey(timerIndex, queue.getFirstDeadline());
-    return hasDueSlot(timeMillis);
+    return isDue;
   }
 
   private boolean hasDueSlot(long timeMillis) {

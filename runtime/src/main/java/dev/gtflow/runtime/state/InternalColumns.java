@@ -7,44 +7,31 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.ValueState;
-import dev.gtflow.protocol.wire.FormatLevel;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The columns of a store that no job declares. Each joins the store when it is first written or
- * restored, so sections without them stay readable by releases that lack them. The suffix of a name
- * gives the column's kind, which lets an import skip one that it does not have.
+ * restored, so most sections need not name them. The suffix of a name gives the column's kind,
+ * which lets an import skip one that it does not have.
  */
 public final class InternalColumns {
   private static final String VALUE_SUFFIX = "#internal-value";
   private static final String LIST_SUFFIX = "#internal-list";
   private static final String ENTRIES_SUFFIX = "#internal-entries";
-  private static final int VALUES_PER_PERSIST_STEP = 1024;
-
-  private record Fallback(TransientValues values, BiConsumer<byte[], byte[]> persister) {}
 
   private final KeyedStore store;
   private final ColumnSet columns;
   private final Map<String, UpdatedColumn> columnsByName = new HashMap<>();
   private final Map<String, StateAccessor> accessorsByName = new TreeMap<>();
-  private final List<Fallback> fallbacks = new ArrayList<>();
 
   InternalColumns(KeyedStore store, ColumnSet columns) {
     this.store = store;
     this.columns = columns;
-  }
-
-  /** Returns whether every node of the cluster can read these columns. */
-  public boolean isWritable() {
-    return store.getFormatLevel() >= FormatLevel.V3;
   }
 
   public <T> ValueState<T> createValue(String name, Codec<T> codec) {
@@ -53,49 +40,23 @@ public final class InternalColumns {
     return state;
   }
 
-  /** Creates a value that may always be set. It is transient until {@link #isWritable}. */
-  public <T> ValueState<T> createValueWithFallback(String name, Codec<T> codec) {
-    return new TransientFallbackValue<>(store, createValue(name, codec), codec);
-  }
-
-  /** Creates values that {@code persister} gets, each with its key, once {@link #isWritable}. */
-  public TransientValues createTransientValues(BiConsumer<byte[], byte[]> persister) {
-    TransientValues values = new TransientValues(store);
-    fallbacks.add(new Fallback(values, persister));
-    return values;
-  }
-
-  /** Returns how many transient values {@link #persistTransientValues} can move now. */
-  public long countPersistableValues() {
-    long valueCount = 0;
-    for (Fallback fallback : fallbacks) {
-      valueCount += fallback.values.getValueCount();
-    }
-    return valueCount > 0 && isWritable() ? valueCount : 0;
-  }
-
-  /**
-   * Moves some transient values to their columns, and returns whether it moved any. No key may be
-   * active.
-   */
-  public boolean persistTransientValues() {
-    if (countPersistableValues() == 0) {
-      return false;
-    }
-    for (Fallback fallback : fallbacks) {
-      for (int count = 0; count < VALUES_PER_PERSIST_STEP && !fallback.values.isEmpty(); count++) {
-        fallback.values.moveOldestValue(fallback.persister);
-      }
-    }
-    return true;
-  }
-
   /** Selects a key that need not belong to this partition. No other task imports its state. */
   public void selectTaskLocalKey(byte[] key) {
+    Text reserved = createReservedKey(0, key);
+    store.selectKey(reserved.getArray(), 0, reserved.getLength());
+  }
+
+  /** Returns a key that no record can have. Each {@code kind} is a separate namespace. */
+  static Text createReservedKey(int kind, byte[] key) {
     int prefixLength = SharedColumn.KEY.getLength();
     byte[] prefixed = Arrays.copyOf(SharedColumn.KEY.getArray(), prefixLength + 1 + key.length);
+    prefixed[prefixLength] = (byte) kind;
     System.arraycopy(key, 0, prefixed, prefixLength + 1, key.length);
-    store.selectKey(prefixed, 0, prefixed.length);
+    return Text.wrap(prefixed, 0, prefixed.length);
+  }
+
+  static boolean isReservedKey(Text key) {
+    return key.equals(SharedColumn.KEY) || isTaskLocalKey(key);
   }
 
   static boolean isTaskLocalKey(Text key) {
@@ -111,7 +72,7 @@ public final class InternalColumns {
   }
 
   public <T> ListState<T> createList(String name, Codec<T> codec) {
-    ListState<T> state = declareColumn(name + LIST_SUFFIX, new ListColumn<>(store, codec));
+    ListState<T> state = declareList(name + LIST_SUFFIX, codec);
     accessorsByName.put(name + LIST_SUFFIX, StateAccessor.ofList(state, codec));
     return state;
   }
@@ -136,16 +97,8 @@ public final class InternalColumns {
   /** Creates the value or list that the suffix of {@code columnName} stands for. */
   public <T> StateAccessor createColumn(String columnName, Codec<T> codec) {
     return isList(columnName)
-        ? StateAccessor.ofList(declareColumn(columnName, new ListColumn<>(store, codec)), codec)
+        ? StateAccessor.ofList(declareList(columnName, codec), codec)
         : StateAccessor.ofValue(declareColumn(columnName, new ValueColumn<>(store, codec)), codec);
-  }
-
-  /** Adds the column that a section names to the store, if it is one of these. */
-  void activateColumn(String name) {
-    UpdatedColumn column = columnsByName.get(name);
-    if (column != null) {
-      column.activate();
-    }
   }
 
   /** Returns a column that consumes the updates of an internal one that this store lacks. */
@@ -155,14 +108,26 @@ public final class InternalColumns {
     } else if (name.endsWith(VALUE_SUFFIX)) {
       return new ValueColumn<>(store, Codecs.BYTES);
     } else if (name.endsWith(LIST_SUFFIX)) {
-      return new ListColumn<>(store, Codecs.BYTES);
+      return new ListColumn<>(store, Codecs.BYTES, new CollectionColumn(store, name));
+    } else if (name.endsWith(LIST_SUFFIX + CollectionColumn.NAME_SUFFIX)) {
+      return new CollectionColumn(store, name);
     }
     return name.endsWith(ENTRIES_SUFFIX) ? new SharedColumn(store) : null;
   }
 
+  boolean isRemovedColumn(String name) {
+    return createSkippingColumn(name) != null;
+  }
+
+  private <T> ListColumn<T> declareList(String name, Codec<T> codec) {
+    String largeName = name + CollectionColumn.NAME_SUFFIX;
+    CollectionColumn largeLists = declareColumn(largeName, new CollectionColumn(store, largeName));
+    return declareColumn(name, new ListColumn<>(store, codec, largeLists));
+  }
+
   private <C extends UpdatedColumn> C declareColumn(String name, C column) {
     columnsByName.put(name, column);
-    column.deferActivation(() -> columns.addColumn(name, column));
+    columns.deferColumn(name, column);
     return column;
   }
 }

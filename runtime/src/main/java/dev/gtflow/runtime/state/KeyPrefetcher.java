@@ -1,5 +1,12 @@
 package dev.gtflow.runtime.state;
 
+import dev.gtflow.api.codec.Text;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
 /**
  * Looks up a batch of keys ahead of their use. Each step is a short loop of independent loads, so
  * the processor overlaps cache misses that a lookup per record would take one after another.
@@ -18,6 +25,9 @@ public final class KeyPrefetcher {
   private final int[] hashes = new int[BATCH_SIZE];
   private final int[] slots = new int[BATCH_SIZE];
 
+  /** Copies of the batch's long keys, while keys may have to be loaded. */
+  private final Map<Integer, Text> longKeysByIndex = new HashMap<>();
+
   @SuppressWarnings("UnusedVariable") // Java has no prefetch; this keeps the loads from removal.
   private long loadedBits;
 
@@ -31,6 +41,12 @@ public final class KeyPrefetcher {
     long first = table.computeFirstWord(key, offset, length);
     long second = KeyTable.computeSecondWord(key, offset, length);
     setWords(index, first, second);
+    if (length > KeyTable.MAX_INLINE_LENGTH
+        && !store.cache.isComplete()
+        && !table.hasKeyWords(table.predictSlot(hashes[index]), first, second)) {
+      longKeysByIndex.put(
+          index, Text.wrap(Arrays.copyOfRange(key, offset, offset + length), 0, length));
+    }
   }
 
   /** Sets a short ASCII key without encoding it, or returns false for any other. */
@@ -71,6 +87,28 @@ public final class KeyPrefetcher {
       bits += column.prefetchCells(slots, keyCount);
     }
     loadedBits = bits;
+    if (!store.cache.isComplete()) {
+      loadMissingKeys(keyCount);
+    }
+  }
+
+  /** Reads the keys that are not in memory in parallel, instead of one for each record. */
+  private void loadMissingKeys(int keyCount) {
+    List<Text> keys = new ArrayList<>();
+    for (int index = 0; index < keyCount; index++) {
+      if (!table.hasKeyWords(slots[index], firstWords[index], secondWords[index])) {
+        Text key =
+            KeyTable.isLongKey(secondWords[index])
+                ? longKeysByIndex.get(index)
+                : KeyTable.unpackWords(
+                    firstWords[index], secondWords[index], new byte[2 * Long.BYTES]);
+        if (key != null) {
+          keys.add(key);
+        }
+      }
+    }
+    longKeysByIndex.clear();
+    store.cache.loadKeys(keys);
   }
 
   /**

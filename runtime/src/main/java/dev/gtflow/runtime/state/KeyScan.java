@@ -1,87 +1,82 @@
 package dev.gtflow.runtime.state;
 
-import dev.gtflow.runtime.state.SpilledKeyIndex.Entry;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.NavigableSet;
-import java.util.Objects;
-import java.util.TreeSet;
+import dev.gtflow.runtime.run.read.EntryCursor;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Visits every key that a store has when the scan starts: first the slots, and then the spilled
- * keys. A key is visited twice only if the store is used or spills meanwhile.
+ * Visits every key that a store has when the scan starts: first the slots, and then the runs. A key
+ * is visited twice only if the store evicts it meanwhile.
  */
 public final class KeyScan {
-  private static final int MAX_LOADED_BYTES = 16 << 10;
+  private static final int NO_SLOT = -1;
 
   private final KeyedStore store;
-  private final KeySpiller spiller;
-
-  /** The unvisited keys that were loaded since the start. They are not spilled. */
-  private final NavigableSet<Integer> pendingSlots = new TreeSet<>();
-
-  /** The keys that only this scan needs in memory. */
-  private final List<Integer> loadedSlots = new ArrayList<>();
-
+  private final KeyCache cache;
+  private final SlotSet visitedSlots = new SlotSet();
   private int nextSlot;
-  private long nextHash = Long.MIN_VALUE;
+
+  /** Null while the scan visits slots. */
+  private @Nullable EntryCursor cursor;
+
+  /** The key that only this scan needs in memory. */
+  private int loadedSlot = NO_SLOT;
+
+  private final long startEvictionCount;
+  private final boolean wasComplete;
 
   public KeyScan(KeyedStore store) {
     this.store = store;
-    spiller = store.keySpiller;
-    spiller.scans.add(this);
+    cache = store.cache;
+    startEvictionCount = cache.getEvictionCount();
+    wasComplete = cache.isComplete();
+    cache.scans.add(this);
   }
 
   /** Selects the next key only for reading, or returns false at the end. */
   public boolean trySelectNextKey() {
-    KeyTable table = store.getTable();
-    while (nextSlot < table.getSlotLimit()) {
-      if (store.trySelectForReading(nextSlot++)) {
+    while (cursor == null && nextSlot < store.getTable().getSlotLimit()) {
+      if (store.trySelectForReading(nextSlot++) && !store.isSelectedKeyEmpty()) {
+        visitedSlots.add(store.currentSlot);
         return true;
       }
     }
-    nextSlot = Integer.MAX_VALUE;
-    while (!pendingSlots.isEmpty() || nextHash != SpilledKeyIndex.END_HASH) {
-      Integer slot = pendingSlots.pollFirst();
-      if (slot == null) {
-        loadKeys();
-      } else if (store.trySelectForReading(slot)) {
-        return true;
-      }
+    boolean isFound =
+        !(wasComplete && cache.getEvictionCount() == startEvictionCount) && trySelectStoredKey();
+    if (!isFound) {
+      close();
     }
-    close();
-    return false;
+    return isFound;
   }
 
   public void close() {
-    spiller.scans.remove(this);
+    cache.scans.remove(this);
   }
 
-  boolean isPending(int slot) {
-    return pendingSlots.contains(slot);
+  void markFreed(int slot) {
+    visitedSlots.remove(slot);
+    loadedSlot = slot == loadedSlot ? NO_SLOT : loadedSlot;
   }
 
-  void markLoaded(int slot, int hash) {
-    if (hash >= nextHash) {
-      pendingSlots.add(slot);
+  private boolean trySelectStoredKey() {
+    if (loadedSlot != NO_SLOT && cache.canEvictKey(loadedSlot) && !cache.isPinned(loadedSlot)) {
+      cache.evictKey(loadedSlot);
     }
-  }
-
-  private void loadKeys() {
-    spiller.spillSlots(loadedSlots);
-    loadedSlots.clear();
-    List<Entry> entries = new ArrayList<>();
-    long endHash = spiller.index.readEntries(nextHash, entries);
-    long maxBytes = store.getUsedBytes() + MAX_LOADED_BYTES;
-    for (int hash : entries.stream().map(Entry::hash).toList()) {
-      if (store.getUsedBytes() > maxBytes && hash > nextHash) {
-        endHash = hash;
-        break;
+    loadedSlot = NO_SLOT;
+    if (cursor == null) {
+      cursor = cache.getStoredKeys().runs().openScan(cache.getStoredKeys().runs().getRange());
+    }
+    while (cursor.next()) {
+      cursor.skipKey();
+      if (cursor.getColumn() == ColumnIds.HEAD) {
+        int result = cache.loadScannedKey(cursor.getKey(), cursor.getValue());
+        int slot = result < 0 ? ~result : result;
+        store.trySelectForReading(slot);
+        if (!visitedSlots.contains(slot) && !store.isSelectedKeyEmpty()) {
+          loadedSlot = result < 0 ? slot : NO_SLOT;
+          return true;
+        }
       }
-      nextHash = hash;
-      Entry entry = spiller.index.takeEntry(hash, each -> each.hash() == hash);
-      loadedSlots.add(spiller.loadEntry(Objects.requireNonNull(entry)));
     }
-    nextHash = endHash;
+    return false;
   }
 }

@@ -42,6 +42,7 @@ final class KeyTable {
   private int slotLimit;
   private int keyCount;
   private int longKeyCount;
+  private long insertionCount;
   private int firstFreeSlot = -1;
 
   KeyTable(int rowLength, MemoryAccount memory, SplittableRandom random) {
@@ -54,6 +55,10 @@ final class KeyTable {
 
   int getKeyCount() {
     return keyCount;
+  }
+
+  long getInsertionCount() {
+    return insertionCount;
   }
 
   boolean hasLongKeys() {
@@ -127,8 +132,13 @@ final class KeyTable {
   }
 
   boolean hasInlineKey(int slot, long first, long second) {
+    return hasKeyWords(slot, first, second) && second != LONG_KEY_TAG;
+  }
+
+  /** For a long key, this compares only its hash. */
+  boolean hasKeyWords(int slot, long first, long second) {
     int row = getRowOffset(slot);
-    return rows[row] == first && rows[row + 1] == second && second != LONG_KEY_TAG;
+    return rows[row] == first && rows[row + 1] == second;
   }
 
   /** Returns the key's slot. A new key gets a zeroed row, and the complement of its slot. */
@@ -187,6 +197,10 @@ final class KeyTable {
     return unpackWords(rows[row], rows[row + 1], inlineKey);
   }
 
+  static boolean isLongKey(long second) {
+    return second == LONG_KEY_TAG;
+  }
+
   /** Returns the bytes of an inline key, as a view of {@code buffer}. */
   static Text unpackWords(long first, long second, byte[] buffer) {
     Words.setWord(buffer, 0, first);
@@ -204,7 +218,7 @@ final class KeyTable {
       firstFreeSlot = (int) rows[getRowOffset(slot)];
     } else {
       if (getRowOffset(slotLimit) == rows.length) {
-        grow(slotLimit + slotLimit / GROWTH_DIVISOR);
+        resize(slotLimit + slotLimit / GROWTH_DIVISOR);
       }
       slot = slotLimit++;
     }
@@ -213,22 +227,27 @@ final class KeyTable {
     longKeys.set(slot, longKey);
     addToIndex(slot);
     keyCount++;
+    insertionCount++;
     longKeyCount += longKey == null ? 0 : 1;
     memory.addBytes(estimateBytes(longKey));
     return slot;
   }
 
-  /**
-   * Grows to {@code slotCount} and a margin in one step, which touches less memory than several.
-   */
-  void reserveSlots(int slotCount) {
-    int capacity = rows.length / rowLength;
-    if (slotCount > capacity) {
-      grow(Math.max(slotCount + slotCount / 8, capacity + capacity / GROWTH_DIVISOR));
+  /** Frees the memory of the slots from {@code capacity} on, which must all be free. */
+  void trimSlots(int capacity) {
+    slotLimit = capacity;
+    longKeys.trim(capacity);
+    resize(capacity);
+    firstFreeSlot = -1;
+    for (int slot = capacity - 1; slot >= 0; slot--) {
+      if (!isOccupied(slot)) {
+        rows[getRowOffset(slot)] = firstFreeSlot;
+        firstFreeSlot = slot;
+      }
     }
   }
 
-  private void grow(int capacity) {
+  private void resize(int capacity) {
     int wordCount = Math.multiplyExact(capacity, rowLength);
     int indexLength = Math.multiplyExact(Integer.highestOneBit(capacity - 1), 4);
     JobThread.recordTableResize((long) wordCount * Long.BYTES + (long) indexLength * Integer.BYTES);

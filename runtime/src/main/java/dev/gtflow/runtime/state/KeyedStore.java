@@ -1,8 +1,6 @@
 package dev.gtflow.runtime.state;
 
 import dev.gtflow.api.codec.Codec;
-import dev.gtflow.api.codec.Codecs;
-import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.internal.graph.StateSpec;
 import dev.gtflow.api.internal.operator.StateEditHandler;
@@ -11,10 +9,10 @@ import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.OrderedMapState;
 import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
-import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.FormatLevel;
-import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
-import dev.gtflow.runtime.checkpoint.CheckpointSection;
+import dev.gtflow.protocol.range.HashRange;
+import dev.gtflow.runtime.collection.StoredEntries;
+import dev.gtflow.runtime.run.RunContext;
+import dev.gtflow.runtime.run.compaction.RunSettings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,29 +22,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
-import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The keyed state of all stages of one task. They share one key table, so a record pays for one
- * lookup. States are created first; after {@link #open}, each refers to the selected key.
+ * lookup. States are created first; after {@link #open}, each refers to the selected key. Memory is
+ * a {@link KeyCache} of the state that the {@link StateLog} stores.
  */
-public final class KeyedStore implements CheckpointParticipant {
-  private static final int DEFAULT_SLICE_BYTES = 512 << 10;
-  private static final int MAX_SLICE_GROWTH = 32;
-  private static final String VALUE_ROW_SUFFIX = "#row";
+public final class KeyedStore {
+  static final String VALUE_ROW_SUFFIX = "#row";
 
   final MemoryAccount account;
-  final SpillFile spillFile;
   final StringCache strings;
-  final CellSpiller spiller = new CellSpiller(this);
-
-  final KeySpiller keySpiller;
+  final KeyCache cache;
+  final UncommittedChanges changes;
 
   /** The table's rows and the selected key's position in them, which columns read directly. */
   long[] rows = new long[0];
@@ -55,10 +46,8 @@ public final class KeyedStore implements CheckpointParticipant {
   int currentSlot = -1;
 
   private final StateMemory memory;
-  private final UncommittedChanges changes;
-  private final SpillPolicy spillPolicy;
+  private final StateLog log;
   private final long hashSeed;
-  private final int snapshotSliceBytes;
   private final ColumnSet columns = new ColumnSet();
   private final InternalColumns internalColumns = new InternalColumns(this, columns);
   private final Map<String, StateEditHandler> editHandlersByStage = new HashMap<>();
@@ -67,34 +56,36 @@ public final class KeyedStore implements CheckpointParticipant {
   private final ArrayDeque<Runnable> undoActions = new ArrayDeque<>();
   private final ArrayDeque<Integer> transactionStarts = new ArrayDeque<>();
   private final List<IdleTimerColumn> idleTimers = new ArrayList<>();
-  private long writtenSliceBytes;
+  private long pinnedBytes;
   private int rowLength = KeyTable.KEY_WORD_COUNT;
   private Supplier<@Nullable String> stringKeySource = () -> null;
-  private IntSupplier formatLevelSource = () -> FormatLevel.BASE;
-  private Supplier<CompletableFuture<Void>> restoreGate =
-      () -> CompletableFuture.completedFuture(null);
   private KeyTable table;
   private SectionWriter writer;
   private SectionReader reader;
   private KeyPrefetcher prefetcher;
 
-  public KeyedStore(StateMemory memory, SpillFile spillFile, long hashSeed) {
-    this(memory, spillFile, hashSeed, DEFAULT_SLICE_BYTES);
-  }
-
-  /** Creates a store that adds about {@code snapshotSliceBytes} to each section during a pass. */
-  public KeyedStore(
-      StateMemory memory, SpillFile spillFile, long hashSeed, int snapshotSliceBytes) {
+  /** Creates a store for the keys of {@code range}. */
+  public KeyedStore(StateMemory memory, RunContext context, HashRange range, long hashSeed) {
     this.memory = memory;
-    this.spillFile = spillFile;
     this.hashSeed = hashSeed;
-    this.snapshotSliceBytes = snapshotSliceBytes;
     changes = new UncommittedChanges(memory);
     account = new MemoryAccount(memory);
     strings = new StringCache(this, hashSeed);
-    keySpiller = new KeySpiller(this, columns);
-    spillPolicy = new SpillPolicy(this, memory, columns);
+    log = new StateLog(this, columns, context, range);
+    cache = log.getCache();
     createTable();
+  }
+
+  /** Creates a store for all keys, whose sections hold its runs. It needs no log and no thread. */
+  public static KeyedStore createInMemory(StateMemory memory, long hashSeed) {
+    RunContext context = RunContext.inMemory(new DirectLoop(), RunSettings.DEFAULT, () -> {});
+    KeyedStore store = new KeyedStore(memory, context, HashRange.FULL, hashSeed);
+    store.log.permitWrites();
+    return store;
+  }
+
+  public StateLog getLog() {
+    return log;
   }
 
   public <F extends Enum<F>> RowState<F> createRowState(String name, Class<F> fields) {
@@ -130,13 +121,14 @@ public final class KeyedStore implements CheckpointParticipant {
   }
 
   public <T> ListState<T> createListState(String name, Codec<T> codec) {
-    ListState<T> state = addColumn(name, new ListColumn<>(this, codec));
+    ListState<T> state = addColumn(name, new ListColumn<>(this, codec, addLargeColumn(name)));
     accessorsByName.put(name, StateAccessor.ofList(state, codec));
     return state;
   }
 
   public <M, V> MapState<M, V> createMapState(String name, Codec<M> keyCodec, Codec<V> valueCodec) {
-    MapState<M, V> state = addColumn(name, new MapColumn<>(this, keyCodec, valueCodec));
+    MapState<M, V> state =
+        addColumn(name, new MapColumn<>(this, keyCodec, valueCodec, addLargeColumn(name)));
     accessorsByName.put(name, StateAccessor.ofMap(state, keyCodec, valueCodec));
     return state;
   }
@@ -144,13 +136,14 @@ public final class KeyedStore implements CheckpointParticipant {
   public <M, V> OrderedMapState<M, V> createOrderedMapState(
       String name, Codec<M> idCodec, Codec<V> valueCodec) {
     OrderedMapState<M, V> state =
-        new OrderedMap<>(addColumn(name, new CollectionColumn(this)), idCodec, valueCodec);
+        new OrderedMap<>(addColumn(name, new CollectionColumn(this, name)), idCodec, valueCodec);
     accessorsByName.put(name, StateAccessor.ofOrderedMap(state, idCodec, valueCodec));
     return state;
   }
 
   public TimerColumn createTimers(String name) {
-    TimerColumn column = addColumn(name, new TimerColumn(this));
+    TimerColumn column = addColumn(name, new TimerColumn(this, name));
+    cache.timerIndexes.add(column.getIndex());
     accessorsByName.put(
         name,
         StateAccessor.ofNumber(column::isSet, column::getTimeMillis, column::set, column::cancel));
@@ -160,8 +153,13 @@ public final class KeyedStore implements CheckpointParticipant {
   public IdleTimerColumn createIdleTimers(String name, long timeoutMillis, LongSupplier clock) {
     IdleTimerColumn column =
         new IdleTimerColumn(
-            this, addRowColumn(name, IdleTimerColumn.Field.values().length), timeoutMillis, clock);
+            this,
+            name,
+            addRowColumn(name, IdleTimerColumn.Field.values().length),
+            timeoutMillis,
+            clock);
     idleTimers.add(column);
+    cache.timerIndexes.add(column.getIndex());
     accessorsByName.put(
         name,
         StateAccessor.ofNumber(column::isSet, column::getTimeMillis, column::set, column::cancel));
@@ -183,7 +181,7 @@ public final class KeyedStore implements CheckpointParticipant {
         StateAccessor.ofNumber(
             () -> !column.isEmpty(currentSlot),
             () -> column.getCount(currentSlot),
-            count -> column.setCount(currentSlot, count),
+            column::setSelectedCount,
             () -> {}));
     return column;
   }
@@ -222,14 +220,14 @@ public final class KeyedStore implements CheckpointParticipant {
       countChangedBytes(length);
     }
     selectSlot(slot < 0 ? ~slot : slot);
-    return slot < 0;
+    return slot < 0 || cache.takeNewFlag(slot);
   }
 
   /** Returns whether any stage has state for an encoded key, without selecting it. */
   public boolean hasState(byte[] key) {
     int slot = findOrInsert(key, 0, key.length);
     if (slot < 0) {
-      table.remove(~slot);
+      cache.releaseEmptySlot(~slot);
     }
     return slot >= 0 && !columns.isEmpty(slot);
   }
@@ -243,11 +241,6 @@ public final class KeyedStore implements CheckpointParticipant {
    */
   public void setStringKeySource(Supplier<@Nullable String> source) {
     stringKeySource = source;
-  }
-
-  /** Supplies the cluster's feature level, at which sections are written. */
-  public void setFormatLevelSource(IntSupplier source) {
-    formatLevelSource = source;
   }
 
   public byte[] copyCurrentKey() {
@@ -276,36 +269,11 @@ public final class KeyedStore implements CheckpointParticipant {
 
   /** Returns the entry count of a map state, over all keys. Any thread may call this. */
   public long getMapSize(String name) {
-    return ((MapColumn<?, ?>) columns.getColumn(name)).getTotalSize();
+    return ((MapColumn<?, ?>) columns.getColumn(name)).countEntries();
   }
 
   public StateMemory getNodeMemory() {
     return memory;
-  }
-
-  public SpillPolicy getSpillPolicy() {
-    return spillPolicy;
-  }
-
-  /** A restore continues only when the future of {@code gate} has completed. */
-  public void setRestoreGate(Supplier<CompletableFuture<Void>> gate) {
-    restoreGate = gate;
-  }
-
-  /** A checkpoint is held twice while it is joined. One of a larger node displaces state. */
-  @Override
-  public void prepareForCheckpoint(long byteCount) {
-    long excessBytes = 2 * byteCount - memory.getLimitBytes() / 4;
-    if (excessBytes > 0) {
-      account.addBytes(excessBytes);
-      spillPolicy.spillState();
-      account.addBytes(-excessBytes);
-    }
-  }
-
-  @Override
-  public CompletableFuture<Void> awaitCapacity() {
-    return restoreGate.get();
   }
 
   public long getUsedBytes() {
@@ -314,6 +282,11 @@ public final class KeyedStore implements CheckpointParticipant {
 
   /** Returns whether further changes must wait until a checkpoint of this store is durable. */
   public boolean isCheckpointNeeded() {
+    return hasManyChanges() || log.isSnapshotNeeded();
+  }
+
+  /** Returns whether the changes since the last section take too much memory. */
+  public boolean hasManyChanges() {
     long fieldBytes = (long) Long.BYTES * (rowLength - KeyTable.KEY_WORD_COUNT);
     // Counting takes a pass over a bit set, which only a node with much state needs.
     if (fieldBytes > 0 && account.isNodeUnderPressure()) {
@@ -322,8 +295,36 @@ public final class KeyedStore implements CheckpointParticipant {
     return changes.isAtLimit();
   }
 
-  public int getKeyCount() {
-    return Math.toIntExact(table.getKeyCount() + keySpiller.index.getEntryCount());
+  /** Returns the count of keys with state, as of the last section, and those used since. */
+  public long getKeyCount() {
+    return cache.getKeyCount();
+  }
+
+  /** Like {@link #getUsedBytes}, to within 16 KiB. Any thread may call this. */
+  public long getReportedBytes() {
+    return account.getReportedBytes();
+  }
+
+  /** Returns the size of the state that cannot be evicted, which any owner must hold. */
+  public long getPinnedBytes() {
+    return pinnedBytes;
+  }
+
+  /** Makes an import skip a state whose stage moves to another task. */
+  public void skipImportedState(String name, StateSpec state) {
+    reader.skipColumns(SkippedColumns.createColumns(this, name, state));
+  }
+
+  /** Like {@link #skipImportedState}, for timers. */
+  public void skipImportedTimers(String name) {
+    skipImportedState(name, new StateSpec(name, StateSpec.Kind.TIMER, List.of()));
+  }
+
+  /** Returns the memory to the node. */
+  public void close() {
+    log.close();
+    account.close();
+    changes.close();
   }
 
   /** Returns the element count of each list state, over all keys. Any thread may call this. */
@@ -331,110 +332,10 @@ public final class KeyedStore implements CheckpointParticipant {
     Map<String, Long> sizes = new LinkedHashMap<>();
     for (String name : columns.getNames()) {
       if (columns.getColumn(name) instanceof ListColumn<?> list) {
-        sizes.put(name, list.getTotalSize());
+        sizes.put(name, list.countElements());
       }
     }
     return sizes;
-  }
-
-  @Override
-  public boolean hasChanges() {
-    // A task paused at the state limit changes nothing, but spills only in writeSection.
-    return writer.hasChanges()
-        || changes.getChangedBytes() > 0
-        || (spiller.isDeferredSpillDue() && reader.isReplayFinished());
-  }
-
-  @Override
-  public CheckpointSection writeSection() {
-    if (!reader.isReplayFinished()) {
-      throw new IllegalStateException("writeSection was called before finishReplay");
-    }
-    writtenSliceBytes = 0;
-    Bytes section = writer.writeSection(snapshotSliceBytes, formatLevelSource.getAsInt());
-    // Hundreds of tasks must not each keep a buffer that is larger than their state.
-    writer.trimBuffer(account.isNodeUnderPressure() ? account.getUsedBytes() / 4 : Long.MAX_VALUE);
-    spillPolicy.spillState();
-    return new CheckpointSection(section, changes.finishSection());
-  }
-
-  @Override
-  public void restoreSection(Bytes section) {
-    int slotCount = reader.readSection(section, /* isImport= */ false, key -> true);
-    if ((long) (slotCount - table.getSlotLimit()) * rowLength * Long.BYTES
-        < -memory.getExcessBytes()) {
-      table.reserveSlots(slotCount);
-    }
-    rows = table.rows;
-    spillPolicy.spillState();
-  }
-
-  /**
-   * Applies a section of another task, keeping only the keys whose routing hash is local. Stores
-   * whose logs are imported in turn must have had different seeds.
-   */
-  public void importSection(Bytes section, IntPredicate isLocalHash) {
-    reader.readSection(
-        section,
-        /* isImport= */ true,
-        key ->
-            key.equals(SharedColumn.KEY)
-                || isLocalHash.test(
-                    Partitioner.computeRoutingHash(
-                        key.getArray(), key.getOffset(), key.getLength())));
-    spillPolicy.spillState();
-  }
-
-  /** Makes {@link #importSection} skip a state whose stage moves to another task. */
-  public void skipImportedState(String name, StateSpec state) {
-    if (state.kind() == StateSpec.Kind.VALUE) {
-      reader.skipColumn(
-          name + VALUE_ROW_SUFFIX,
-          new RowColumn<>(this, RowLayout.countStateWords(state.schemas().get(0))));
-    }
-    reader.skipColumn(
-        name,
-        switch (state.kind()) {
-          case VALUE -> new ValueColumn<>(this, Codecs.BYTES);
-          case LIST -> new ListColumn<>(this, Codecs.BYTES);
-          case MAP -> new MapColumn<>(this, Codecs.BYTES, Codecs.BYTES);
-          case ROW -> new RowColumn<>(this, state.schemas().get(0).constants().size());
-          case ORDERED_MAP -> new CollectionColumn(this);
-          case TIMER -> new TimerColumn(this);
-          case IDLE_TIMER -> new RowColumn<>(this, IdleTimerColumn.Field.values().length);
-          case RECORD_COUNT -> new CountColumn(this);
-        });
-  }
-
-  /** Like {@link #skipImportedState}, for timers. */
-  public void skipImportedTimers(String name) {
-    reader.skipColumn(name, new TimerColumn(this));
-  }
-
-  /** Must follow the last restored or imported section, before any state is used. */
-  public void finishReplay() {
-    reader.finishReplay();
-    for (IdleTimerColumn column : idleTimers) {
-      IntStream.range(0, table.getSlotLimit()).forEach(column::enqueueSlot);
-    }
-  }
-
-  @Override
-  public void beginSnapshot() {
-    writer.beginSnapshot();
-  }
-
-  @Override
-  public boolean isSnapshotComplete() {
-    return writer.isSnapshotComplete();
-  }
-
-  /** Returns the memory to the node, and deletes the spill file. */
-  public void close() {
-    account.close();
-    changes.close();
-    spillPolicy.close();
-    spillFile.delete();
   }
 
   /** Returns the key's slot, or the complement of it for a new key. */
@@ -442,17 +343,37 @@ public final class KeyedStore implements CheckpointParticipant {
     int slot = table.findOrInsert(key, offset, length);
     if (slot < 0) {
       rows = table.rows;
-      if (keySpiller.hasKeys() && keySpiller.tryLoadKey(Text.wrap(key, offset, length))) {
+      if (cache.tryLoadKey(~slot, Text.wrap(key, offset, length))) {
         return ~slot;
       }
     }
     return slot;
   }
 
-  int insertLoadedKey(Text key) {
+  /** Like {@link #findOrInsert}, without loading the key. */
+  int insertKey(Text key) {
     int slot = table.findOrInsert(key.getArray(), key.getOffset(), key.getLength());
     rows = table.rows;
-    return slot < 0 ? ~slot : slot;
+    return slot;
+  }
+
+  boolean isSelectedKeyEmpty() {
+    return columns.isEmpty(currentSlot);
+  }
+
+  /** Returns what the runs hold of one large collection of the selected key. */
+  StoredEntries getStoredEntries(String columnName) {
+    return cache.getStoredKeys().getEntries(getCurrentKey(), columnName);
+  }
+
+  /** Frees the memory of the slots from {@code slotLimit} on, which must all be free. */
+  void trimSlots(int slotLimit) {
+    table.trimSlots(slotLimit);
+    rows = table.rows;
+    currentSlot = 0;
+    currentRow = 0;
+    columns.cellColumns.forEach(column -> column.trimSlots(slotLimit));
+    writer.forgetRows();
   }
 
   /** Returns false if the slot is free. */
@@ -493,39 +414,17 @@ public final class KeyedStore implements CheckpointParticipant {
     return slot * rowLength;
   }
 
-  int getFormatLevel() {
-    return formatLevelSource.getAsInt();
-  }
-
   void markCellChanged(int slot) {
     writer.markCellChanged(slot);
   }
 
+  void addPinnedBytes(long byteCount) {
+    pinnedBytes += byteCount;
+    account.addBytes(byteCount);
+  }
+
   void countChangedBytes(int byteCount) {
     changes.addBytes(byteCount);
-  }
-
-  public long getSpilledKeyCount() {
-    return keySpiller.index.getEntryCount();
-  }
-
-  /** Returns a large list's or map's slice, which must outpace the changes to bound the log. */
-  int getSnapshotSliceBytes() {
-    if (keySpiller.isWritingKey) {
-      return Integer.MAX_VALUE;
-    }
-    long totalBytes =
-        Math.min(changes.getChangedBytes(), (long) MAX_SLICE_GROWTH * snapshotSliceBytes);
-    return (int) Math.max(snapshotSliceBytes, totalBytes - writtenSliceBytes);
-  }
-
-  /** The lists of one key share the larger slice, since a sort may have many of them. */
-  void countSliceBytes(int byteCount) {
-    writtenSliceBytes += byteCount;
-  }
-
-  void continueSnapshotWith(Runnable continuation) {
-    writer.continueSnapshotWith(continuation);
   }
 
   boolean isInTransaction() {
@@ -547,8 +446,15 @@ public final class KeyedStore implements CheckpointParticipant {
     table = new KeyTable(rowLength, account, random);
     prefetcher = new KeyPrefetcher(this, table, columns);
 
-    writer = new SectionWriter(table, columns, new RowDeltas(table), keySpiller, random.nextLong());
+    writer = new SectionWriter(table, columns, new RowDeltas(table), cache, random.nextLong());
     reader = new SectionReader(this, table, columns);
+  }
+
+  private CollectionColumn addLargeColumn(String stateName) {
+    String name = stateName + CollectionColumn.NAME_SUFFIX;
+    CollectionColumn column = new CollectionColumn(this, name);
+    columns.deferColumn(name, column);
+    return column;
   }
 
   private <C extends Column> C addColumn(String name, C column) {

@@ -11,7 +11,6 @@ import static dev.gtflow.runtime.collection.PackedBytes.skipItem;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -22,56 +21,39 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * bucket = end position, entry count, count of present entries, last found entry or 0, entry*
  * entry  = six hash bits and two flags, key, value
- * stub   = the counts of a spilled bucket, -1, block position, checksum
  * </pre>
  */
 final class MapBucket {
   static final int FIRST_ENTRY = 4 * Integer.BYTES;
   static final int NO_ENTRY = -1;
 
+  private static final int MAX_ENTRY_COUNT = 32;
+  private static final int MAX_BYTES = 1024;
+
   private static final int END = 0;
   private static final int ENTRY_COUNT = Integer.BYTES;
   private static final int PRESENT_COUNT = 2 * Integer.BYTES;
   private static final int LAST_FOUND = 3 * Integer.BYTES;
-  private static final int STUB_MARKER = -1;
   private static final int CHANGED = 1;
   private static final int REMOVED = 2;
   private static final int FLAGS = CHANGED | REMOVED;
 
   private MapBucket() {}
 
-  static byte[] create(int entryBytes) {
-    byte[] bucket = new byte[FIRST_ENTRY + entryBytes];
+  static byte[] create() {
+    byte[] bucket = new byte[FIRST_ENTRY];
     setInt(bucket, END, FIRST_ENTRY);
     return bucket;
-  }
-
-  static byte[] createStub(byte[] bucket, CellSpiller.Block block) {
-    byte[] stub =
-        ByteBuffer.allocate(FIRST_ENTRY + Long.BYTES + Integer.BYTES)
-            .put(bucket, 0, FIRST_ENTRY)
-            .putLong(block.position())
-            .putInt(block.checksum())
-            .array();
-    setInt(stub, LAST_FOUND, STUB_MARKER);
-    return stub;
-  }
-
-  static boolean isStub(byte[] bucket) {
-    return getLastFound(bucket) == STUB_MARKER;
-  }
-
-  static CellSpiller.Block getBlock(byte[] stub) {
-    ByteBuffer fields = ByteBuffer.wrap(stub).position(FIRST_ENTRY);
-    return new CellSpiller.Block(fields.getLong(), getEnd(stub), fields.getInt());
   }
 
   static int getEnd(byte[] bucket) {
     return getInt(bucket, END);
   }
 
-  static int getEntryCount(byte[] bucket) {
-    return getInt(bucket, ENTRY_COUNT);
+  /** Returns whether the bucket is too slow to scan or to shift. */
+  static boolean isOverloaded(byte[] bucket) {
+    int entryCount = getInt(bucket, ENTRY_COUNT);
+    return entryCount > MAX_ENTRY_COUNT || (entryCount > 1 && getEnd(bucket) > MAX_BYTES);
   }
 
   static int getPresentCount(byte[] bucket) {
@@ -145,17 +127,6 @@ final class MapBucket {
     return result;
   }
 
-  /** Appends an entry of {@code source}. Returns {@code target}, or its larger replacement. */
-  static byte[] copyEntry(byte[] source, int entry, byte[] target) {
-    int length = skipEntry(source, entry) - entry;
-    int end = getEnd(target);
-    byte[] result = moveTail(target, end, end + length);
-    System.arraycopy(source, entry, result, end, length);
-    addToInt(result, ENTRY_COUNT, 1);
-    addToInt(result, PRESENT_COUNT, isPresent(source, entry) ? 1 : 0);
-    return result;
-  }
-
   /** Writes the changed entries or all, drops the removed ones, and returns how many it wrote. */
   static int writeEntries(byte[] bucket, boolean isFull, Encoder encoder) {
     int writtenCount = 0;
@@ -181,14 +152,6 @@ final class MapBucket {
     setInt(bucket, LAST_FOUND, 0);
     setInt(bucket, ENTRY_COUNT, getPresentCount(bucket));
     return writtenCount;
-  }
-
-  /** Writes a removal of every entry, removed ones included. */
-  static void writeRemovals(byte[] bucket, Encoder encoder) {
-    for (int entry = FIRST_ENTRY; entry < getEnd(bucket); entry = skipEntry(bucket, entry)) {
-      Codecs.TEXT.write(encoder, getKey(bucket, entry));
-      CellColumn.writeOptionalBytes(encoder, null);
-    }
   }
 
   /** Returns the bucket, or a smaller replacement if it is more than half empty. */

@@ -8,7 +8,7 @@ final class MemoryAccount {
 
   private final StateMemory memory;
   private long usedBytes;
-  private long reportedBytes;
+  private volatile long reportedBytes;
   private long largestValueBytes;
 
   MemoryAccount(StateMemory memory) {
@@ -17,6 +17,11 @@ final class MemoryAccount {
 
   long getUsedBytes() {
     return usedBytes;
+  }
+
+  /** Any thread may call this. */
+  long getReportedBytes() {
+    return reportedBytes;
   }
 
   boolean isNodeUnderPressure() {

@@ -55,7 +55,7 @@ final class OrderedMap<M, V> implements OrderedMapState<M, V> {
 
   @Override
   public void clear() {
-    column.removeRange(Long.MIN_VALUE, Long.MAX_VALUE);
+    column.clear();
   }
 
   @Override

@@ -13,6 +13,7 @@ import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.codec.Words;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A short list in one byte array. Between checkpoints elements are only appended, so restoring the
@@ -57,8 +58,8 @@ final class PackedList {
     return getItem(list, getInt(list, START));
   }
 
-  static boolean hasRoom(byte[] list, Text element) {
-    return getLiveBytes(list) + element.getLength() <= MAX_BYTES;
+  static boolean hasRoom(byte @Nullable [] list, Text element) {
+    return (list == null ? 0 : getLiveBytes(list)) + element.getLength() <= MAX_BYTES;
   }
 
   /** Returns the list, or its replacement. */
@@ -72,6 +73,17 @@ final class PackedList {
     setInt(result, END, setItem(result, getInt(result, END), element));
     addToInt(result, SIZE, 1);
     addToInt(result, APPENDED_COUNT, 1);
+    return result;
+  }
+
+  /** Appends the elements of {@code source}. Returns {@code list}, or its replacement. */
+  static byte[] appendAll(byte[] list, byte[] source) {
+    byte[] result = list;
+    for (int position = getInt(source, START);
+        position < getInt(source, END);
+        position = skipItem(source, position)) {
+      result = append(result, getItem(source, position));
+    }
     return result;
   }
 

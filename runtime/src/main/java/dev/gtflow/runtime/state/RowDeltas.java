@@ -44,11 +44,21 @@ final class RowDeltas {
   /** Drops the copies if there are many. All changes must have been written. */
   void trim() {
     if (copies.length > 2 * MAX_RETAINED_WORD_COUNT) {
-      savedSlots = new SlotSet();
-      copies = copiesLength < copies.length / 4 ? new long[0] : copies;
-      copiesLength = 0;
-      savedPrefixLength = 0;
+      long[] reused = copiesLength < copies.length / 4 ? new long[0] : copies;
+      int[] reusedOffsets = copyOffsets;
+      clear();
+      copies = reused;
+      copyOffsets = reusedOffsets;
     }
+  }
+
+  /** Drops all copies. All changes must have been written. */
+  void clear() {
+    savedSlots = new SlotSet();
+    copies = new long[0];
+    copyOffsets = new int[0];
+    copiesLength = 0;
+    savedPrefixLength = 0;
   }
 
   void markCheckpointed(int slot) {

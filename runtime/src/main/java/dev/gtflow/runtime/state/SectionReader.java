@@ -5,21 +5,16 @@ import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.FormatVersions;
-import dev.gtflow.runtime.guard.JobThread;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Applies the sections that a {@link SectionWriter} wrote, in order. */
+/** Applies the changes that a {@link SectionWriter} wrote, in order. */
 final class SectionReader {
   private static final int DIFFERENCE_BATCH_SIZE = 512;
-
-  /** Bounds the estimate for a writer that has deleted most of its keys. */
-  private static final int MAX_KEYS_PER_DELTA = 32;
-
-  private static final int SPILL_STEP_DIVISOR = 32;
 
   private final KeyedStore store;
   private final KeyTable table;
@@ -28,21 +23,92 @@ final class SectionReader {
   private final Map<String, Column> skippedColumnsByName = new HashMap<>();
   private SlotBindings bindings = new SlotBindings();
   private long writerId;
-  private int detachedCount;
+  private final Map<String, Column> restoredColumnsByName = new HashMap<>();
+  private final KeyCache cache;
+  private boolean isEarlierFormat;
+  private boolean isReading;
 
   SectionReader(KeyedStore store, KeyTable table, ColumnSet columns) {
+    cache = store.cache;
     this.store = store;
     this.table = table;
     this.columns = columns;
   }
 
-  /** Makes {@code column}, which the store does not have, consume the updates of {@code name}. */
-  void skipColumn(String name, Column column) {
-    skippedColumnsByName.put(name, column);
+  /** Makes {@code skipped}, which the store does not have, consume the updates of their names. */
+  void skipColumns(Map<String, Column> skipped) {
+    skippedColumnsByName.putAll(skipped);
   }
 
-  /** Returns an estimate of the writer's key count, from the slots that changed. */
-  int readSection(Bytes section, boolean isImport, Predicate<Text> isLocalKey) {
+  /** Returns whether a column is being changed by a replay, and not by a stage. */
+  boolean isReading() {
+    return isReading;
+  }
+
+  /** Applies a column of one of this task's heads, and returns it unless it was skipped. */
+  @Nullable Column readStoredColumn(String name, int slot, Decoder decoder) {
+    return applyUpdate(resolveStoredColumn(name), slot, decoder);
+  }
+
+  /** Returns null for a column whose stage has moved to another task. */
+  @Nullable Column findImportedColumn(String name) {
+    columns.activateColumn(name);
+    Column column = getImportedColumn(name);
+    return isSkipped(column) ? null : column;
+  }
+
+  /** Applies a column of another task's head. */
+  void importColumn(String name, int slot, Decoder decoder) {
+    columns.activateColumn(name);
+    applyUpdate(getImportedColumn(name), slot, decoder);
+  }
+
+  void finishKeyUpdate(int slot) {
+    cache.markDirty(slot);
+    removeIfUnused(slot);
+  }
+
+  /** Keeps the binding of a key whose slot is about to be freed. */
+  void detachSlot(int slot) {
+    int writerSlot = bindings.findWriterSlot(slot);
+    if (writerSlot != SlotBindings.NO_SLOT) {
+      bindings.bindSlots(writerSlot, SlotBindings.NO_SLOT);
+      bindings.evictedKeys.set(writerSlot, table.getKey(slot).copy());
+    }
+  }
+
+  Column resolveStoredColumn(String name) {
+    Column column = restoredColumnsByName.get(name);
+    if (column == null) {
+      columns.activateColumn(name);
+      column = getRestoredColumn(name);
+      restoredColumnsByName.put(name, column);
+    }
+    return column;
+  }
+
+  private @Nullable Column applyUpdate(Column column, int slot, Decoder decoder) {
+    if (isSkipped(column)) {
+      column.skipUpdate(slot, decoder);
+      return null;
+    }
+    column.readUpdate(slot, decoder);
+    return column;
+  }
+
+  /**
+   * Applies the changes of one section.
+   *
+   * @param isEarlier whether they need {@link EarlierUpdates}
+   * @param afterKey may flush and evict keys
+   */
+  void readChanges(
+      Bytes section,
+      boolean isEarlier,
+      boolean isImport,
+      Predicate<Text> isLocalKey,
+      Runnable afterKey) {
+    isEarlierFormat = isEarlier;
     Decoder decoder = new Decoder().reset(section.array(), section.offset(), section.length());
     long version = decoder.readUnsigned();
     FormatVersions.requireVersion(
@@ -53,27 +119,15 @@ final class SectionReader {
       finishReplay();
     }
     List<String> names = SectionWriter.NAMES_CODEC.read(decoder);
-    names.forEach(store.getInternalColumns()::activateColumn);
+    names.forEach(columns::activateColumn);
     List<Column> sectionColumns =
         names.stream().map(isImport ? this::getImportedColumn : this::getRestoredColumn).toList();
-    int keyCount = readRowDeltas(decoder, sectionColumns);
-    Predicate<Text> isKeptKey =
-        key -> !(isImport && InternalColumns.isTaskLocalKey(key)) && isLocalKey.test(key);
-    // A section of a larger node may alone exceed this node's state limit.
-    long stepBytes =
-        Math.max(
-            MemoryAccount.REPORT_STEP_BYTES,
-            store.getNodeMemory().getLimitBytes() / SPILL_STEP_DIVISOR);
-    long startBytes = store.getUsedBytes();
+    readRowDeltas(decoder, sectionColumns);
+    // One section of a larger node may alone exceed this node's state limit.
     while (decoder.getRemaining() > 0) {
-      readKeyUpdate(decoder, sectionColumns, isKeptKey);
-      if (store.getUsedBytes() - startBytes > stepBytes) {
-        store.getSpillPolicy().spillState();
-        JobThread.awaitFreeHeap();
-        startBytes = store.getUsedBytes();
-      }
+      readKeyUpdate(decoder, sectionColumns, isLocalKey);
+      afterKey.run();
     }
-    return keyCount;
   }
 
   /** Ends one writer's sections. Until then a bound key stays in the table even if it is empty. */
@@ -87,35 +141,17 @@ final class SectionReader {
     return bindings.isUnused();
   }
 
-  /** Keeps the binding of a key that is being spilled, and returns a tag to store with it. */
-  long detachSlot(int slot, int hash) {
-    int writerSlot = bindings.findWriterSlot(slot);
-    if (writerSlot == SlotBindings.NO_SLOT) {
-      return 0;
-    }
-    detachedCount = Math.max(1, detachedCount + 1);
-    bindings.bindSpilledKey(writerSlot, packInts(hash, detachedCount));
-    return packInts(writerSlot, detachedCount);
-  }
-
-  /** Restores the binding of a loaded key, unless it has been replaced. */
-  void attachSlot(int slot, int hash, long tag) {
-    int writerSlot = (int) (tag >> Integer.SIZE);
-    if (tag != 0 && bindings.findSpilledKey(writerSlot) == packInts(hash, (int) tag)) {
-      bindings.bindSlots(writerSlot, slot);
-    }
-  }
-
   private int findOrLoadSlot(int writerSlot) {
-    long key = bindings.findSpilledKey(writerSlot);
-    return key == 0
-        ? bindings.findLocalSlot(writerSlot)
-        : store.keySpiller.loadBoundKey(
-            (int) (key >> Integer.SIZE), packInts(writerSlot, (int) key));
-  }
-
-  private static long packInts(int high, int low) {
-    return ((long) high << Integer.SIZE) | Integer.toUnsignedLong(low);
+    Text evictedKey = bindings.evictedKeys.get(writerSlot);
+    if (evictedKey != null) {
+      int result = store.findOrInsert(evictedKey.getArray(), 0, evictedKey.getLength());
+      bindings.bindSlots(writerSlot, result < 0 ? ~result : result);
+    }
+    int slot = bindings.findLocalSlot(writerSlot);
+    if (slot != SlotBindings.NO_SLOT) {
+      cache.markDirty(slot);
+    }
+    return slot;
   }
 
   /** An upgrade in place may have removed an internal column, but no declared one. */
@@ -137,7 +173,7 @@ final class SectionReader {
   }
 
   /** Decodes a batch of differences before applying any, so that the rows' cache misses overlap. */
-  private int readRowDeltas(Decoder decoder, List<Column> sectionColumns) {
+  private void readRowDeltas(Decoder decoder, List<Column> sectionColumns) {
     int[] wordIndexes =
         sectionColumns.stream()
             .flatMapToInt(
@@ -151,10 +187,10 @@ final class SectionReader {
     long[] differences = new long[positions.length];
     int count = 0;
     int writerSlot = -1;
-    long deltaCount = 0;
+
     for (long distance = decoder.readUnsigned(); distance != 0; distance = decoder.readUnsigned()) {
       writerSlot += (int) distance;
-      deltaCount++;
+
       int slot = findOrLoadSlot(writerSlot);
       int endCount =
           RowDeltas.readDelta(
@@ -166,7 +202,6 @@ final class SectionReader {
       }
     }
     addDifferences(positions, differences, count);
-    return (int) Math.min(writerSlot + 1, MAX_KEYS_PER_DELTA * deltaCount);
   }
 
   private void addDifferences(int[] positions, long[] differences, int count) {
@@ -179,35 +214,47 @@ final class SectionReader {
   private void readKeyUpdate(
       Decoder decoder, List<Column> sectionColumns, Predicate<Text> isLocalKey) {
     Text key = Codecs.TEXT.read(decoder);
-    int result = store.findOrInsert(key.getArray(), key.getOffset(), key.getLength());
+    // A foreign key needs no lookup in the runs, and gets a slot only while its update is skipped.
+    boolean isForeign = !isLocalKey.test(key);
+    int result =
+        isForeign
+            ? store.insertKey(key)
+            : store.findOrInsert(key.getArray(), key.getOffset(), key.getLength());
     int slot = result < 0 ? ~result : result;
-    boolean isForeign = result < 0 && !isLocalKey.test(key);
     int writerSlot = (int) decoder.readUnsigned() - 1;
     if (writerSlot >= 0) {
       int previousSlot = bindings.findLocalSlot(writerSlot);
       bindings.bindSlots(writerSlot, isForeign ? SlotBindings.NO_SLOT : slot);
-      if (previousSlot != SlotBindings.NO_SLOT) {
+      if (previousSlot != SlotBindings.NO_SLOT && previousSlot != slot) {
         removeIfUnused(previousSlot);
       }
     }
+    if (isEarlierFormat) {
+      store.trySelectForReading(slot);
+    }
+    isReading = true;
     for (long number = decoder.readUnsigned(); number != 0; number = decoder.readUnsigned()) {
       boolean isClear = number > sectionColumns.size();
       Column column = sectionColumns.get((int) number - 1 - (isClear ? sectionColumns.size() : 0));
       if (isClear) {
         column.discard(slot);
+        if (isEarlierFormat && !isSkipped(column)) {
+          EarlierUpdates.clearLargeMap(column);
+        }
       } else if (isForeign || isSkipped(column)) {
         column.skipUpdate(slot, decoder);
-      } else {
+      } else if (!isEarlierFormat || !EarlierUpdates.tryReadUpdate(column, decoder)) {
         column.readUpdate(slot, decoder);
       }
     }
-    removeIfUnused(slot);
+    isReading = false;
+    finishKeyUpdate(slot);
   }
 
   private void removeIfUnused(int slot) {
     if (!bindings.isBound(slot) && columns.isEmpty(slot)) {
 
-      table.remove(slot);
+      cache.releaseEmptySlot(slot);
     }
   }
 }

@@ -4,24 +4,23 @@ import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.FormatLevel;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
 /**
- * Tracks the keys used since the last checkpoint, and writes the checkpoint sections.
+ * Tracks the keys used since the last checkpoint, and writes the changes of each {@link
+ * StateSection}.
  *
  * <pre>
- * section    = version, writer id, column names, row delta*, 0, key update*
+ * changes    = version, writer id, column names, row delta*, 0, key update*
  * row delta  = distance from the previous slot, differences (see RowDeltas)
  * key update = key, bound slot + 1 or 0, (clear?, column number, update)*, 0
- * clear      = column number + count of columns; from version 3 on
+ * clear      = column number + count of columns; only earlier releases wrote it
  * </pre>
  *
  * <p>A key update that binds a slot holds all of the key's row fields, and precedes any delta for
- * that slot. A snapshot binds every key again, so a replay may skip deltas whose binding was
- * trimmed. Names identify columns, so an upgrade may add states.
+ * that slot. A flush ends all bindings. In the log of an earlier release, a replay skips deltas
+ * whose binding was trimmed. Names identify columns, so an upgrade may add states.
  */
 final class SectionWriter {
   static final int MIN_FORMAT_VERSION = 2;
@@ -35,9 +34,8 @@ final class SectionWriter {
   private final KeyTable table;
   private final ColumnSet columns;
   private final RowDeltas rowDeltas;
-  private final KeySpiller keySpiller;
+  private final KeyCache cache;
   private final long writerId;
-  private final List<Runnable> continuations = new ArrayList<>();
 
   /** Bit sets stay in the cache, and make a checkpoint read the rows in address order. */
   private final BitSet selectedSlots = new BitSet();
@@ -45,30 +43,20 @@ final class SectionWriter {
   /** The slots that may need a key update, or may have become empty. */
   private final BitSet updatedSlots = new BitSet();
 
-  private final SlotSet boundSlots = new SlotSet();
+  private SlotSet boundSlots = new SlotSet();
 
-  /** The keys that have left the spill file before the snapshot reached them. */
-  private final BitSet loadedSlots = new BitSet();
+  /** The slots that have had a full update since the last flush. */
+  private SlotSet loggedSlots = new SlotSet();
 
   private Encoder encoder = new Encoder();
-  private boolean isSnapshotComplete = true;
-  private boolean writesClears;
-  private int snapshotSlot;
-  private int snapshotSlotLimit;
-
-  /** Spilled keys follow the slots, in the order of their hashes. */
-  private long snapshotHash = SpilledKeyIndex.END_HASH;
 
   @SuppressWarnings("UnusedVariable") // Keeps the prefetching loads from removal.
   private long loadedBits;
 
   SectionWriter(
-      KeyTable table,
-      ColumnSet columns,
-      RowDeltas rowDeltas,
-      KeySpiller keySpiller,
-      long writerId) {
-    this.keySpiller = keySpiller;
+      KeyTable table, ColumnSet columns, RowDeltas rowDeltas, KeyCache cache, long writerId) {
+    this.cache = cache;
+
     this.table = table;
     this.columns = columns;
     this.rowDeltas = rowDeltas;
@@ -93,72 +81,53 @@ final class SectionWriter {
     return selectedSlots.get(slot);
   }
 
-  /** Follows the filling of a free slot with a spilled key. */
-  void markLoaded(int slot, int hash) {
-    rowDeltas.markCheckpointed(slot);
-    if (hash >= snapshotHash) {
-      loadedSlots.set(slot);
-    }
+  BitSet getSelectedSlots() {
+    return selectedSlots;
   }
 
-  /** Follows the emptying of a slot whose key is spilled. */
-  void markSpilled(int slot) {
+  /** Follows the filling of a free slot from the runs. */
+  void markLoaded(int slot) {
+    rowDeltas.markCheckpointed(slot);
+  }
+
+  /** Follows the emptying of a slot that is about to be freed. */
+  void markFreed(int slot) {
     rowDeltas.markCheckpointed(slot);
     boundSlots.remove(slot);
+    loggedSlots.remove(slot);
+  }
+
+  /** Makes each key's next update a full one, so that a replay can start with the next section. */
+  void markFlushed() {
+    boundSlots = new SlotSet();
+    loggedSlots = new SlotSet();
+  }
+
+  /** Drops the copies of the rows, which a replay has bypassed or whose slots no longer exist. */
+  void forgetRows() {
+    rowDeltas.clear();
+    selectedSlots.stream().forEach(rowDeltas::saveRow);
   }
 
   boolean hasChanges() {
     return !selectedSlots.isEmpty();
   }
 
-  // Keys that are inserted later need no visit: their updates hold all of their state.
-  void beginSnapshot() {
-    isSnapshotComplete = false;
-    snapshotSlot = 0;
-    snapshotHash = Long.MIN_VALUE;
-    snapshotSlotLimit = table.getSlotLimit();
-  }
-
-  boolean isSnapshotComplete() {
-    return isSnapshotComplete;
-  }
-
-  /**
-   * Holds the pass at a partly written key, and runs {@code continuation} before the next section.
-   */
-  void continueSnapshotWith(Runnable continuation) {
-    continuations.add(continuation);
-  }
-
-  Bytes writeSection(int sliceBytes, int formatLevel) {
-    writesClears = formatLevel >= FormatLevel.V3;
-
+  /** Returns a view that is valid until the next call. */
+  Bytes writeChanges() {
     encoder.reset();
-    encoder.writeUnsigned(writesClears ? FORMAT_VERSION : MIN_FORMAT_VERSION);
+    encoder.writeUnsigned(FORMAT_VERSION);
     encoder.writeUnsigned(writerId);
     NAMES_CODEC.write(encoder, columns.getNames());
-    continuations.forEach(Runnable::run);
-    continuations.clear();
-
     writeRowDeltas();
     for (int slot = updatedSlots.nextSetBit(0);
         slot >= 0;
         slot = updatedSlots.nextSetBit(slot + 1)) {
-      writeKeyUpdate(slot, false);
-      if (columns.isEmpty(slot)) {
-        table.remove(slot);
-        boundSlots.remove(slot);
-      }
+      writeKey(slot);
     }
     selectedSlots.clear();
     updatedSlots.clear();
     rowDeltas.trim();
-    if (!isSnapshotComplete) {
-      loadedSlots.stream().filter(table::isOccupied).forEach(slot -> writeKeyUpdate(slot, true));
-      loadedSlots.clear();
-      // A slice at least as large as the changes bounds the log's growth during a pass.
-      writeSnapshotSlice((long) encoder.getLength() + Math.max(sliceBytes, encoder.getLength()));
-    }
     return new Bytes(encoder.getArray(), 0, encoder.getLength());
   }
 
@@ -166,6 +135,20 @@ final class SectionWriter {
   void trimBuffer(long maxBytes) {
     if (encoder.getArray().length > Math.min(maxBytes, MAX_RETAINED_BUFFER_BYTES)) {
       encoder = new Encoder();
+    }
+  }
+
+  private void writeKey(int slot) {
+    if (rowDeltas.hasChanges(slot) || columns.hasCellChanges(slot)) {
+      // A restore loads the shared key, which may be large, before the tail.
+      writeKeyUpdate(
+          slot, !loggedSlots.contains(slot) && !table.getKey(slot).equals(SharedColumn.KEY));
+      loggedSlots.add(slot);
+      cache.markDirty(slot);
+    }
+    if (columns.isEmpty(slot)) {
+      boundSlots.remove(slot);
+      cache.releaseEmptySlot(slot);
     }
   }
 
@@ -205,28 +188,9 @@ final class SectionWriter {
     return slot < 0 ? Integer.MAX_VALUE : slot;
   }
 
-  private void writeSnapshotSlice(long lengthLimit) {
-    while (snapshotSlot < snapshotSlotLimit
-        && continuations.isEmpty()
-        && encoder.getLength() < lengthLimit) {
-      if (table.isOccupied(snapshotSlot)) {
-        writeKeyUpdate(snapshotSlot, true);
-      }
-      snapshotSlot++;
-    }
-    while (snapshotSlot == snapshotSlotLimit
-        && snapshotHash != SpilledKeyIndex.END_HASH
-        && (encoder.getLength() < lengthLimit || !keySpiller.hasKeys())) {
-      snapshotHash = keySpiller.writeKeyUpdates(snapshotHash, encoder);
-    }
-    isSnapshotComplete = snapshotHash == SpilledKeyIndex.END_HASH && continuations.isEmpty();
-  }
-
   private void writeKeyUpdate(int slot, boolean isFull) {
     boolean bindsSlot = !columns.rowColumns.isEmpty() && (isFull || rowDeltas.hasChanges(slot));
-    if (!bindsSlot && !isFull && !columns.hasCellChanges(slot)) {
-      return;
-    }
+
     Codecs.TEXT.write(encoder, table.getKey(slot));
     encoder.writeUnsigned(bindsSlot ? slot + 1 : 0);
     if (bindsSlot) {
@@ -240,12 +204,8 @@ final class SectionWriter {
     }
     for (int index = 0; index < columns.cellColumns.size(); index++) {
       UpdatedColumn column = columns.cellColumns.get(index);
-      if (isFull ? !column.isEmpty(slot) : column.hasChanges(slot)) {
-        long number = index + 1L + columns.rowColumns.size();
-        if (writesClears && column.takeClearFlag(slot)) {
-          encoder.writeUnsigned(number + columns.rowColumns.size() + columns.cellColumns.size());
-        }
-        encoder.writeUnsigned(number);
+      if (column.hasChanges(slot) || (isFull && column.hasContent(slot))) {
+        encoder.writeUnsigned(index + 1L + columns.rowColumns.size());
         column.writeUpdate(slot, isFull, encoder);
       }
     }

@@ -4,13 +4,11 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
-import java.util.ArrayDeque;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +25,6 @@ public final class SharedColumn extends UpdatedColumn {
 
   private final Map<Text, Long> entries = new LinkedHashMap<>();
   private final Set<Text> changedNames = new LinkedHashSet<>();
-
-  /** The entries that the present snapshot still lacks. */
-  private final Queue<Text> snapshotNames = new ArrayDeque<>();
 
   private int ownSlot = -1;
 
@@ -55,17 +50,25 @@ public final class SharedColumn extends UpdatedColumn {
 
   /** Drops an entry without logging that, since an import would apply it to other tasks' copies. */
   public void discardEntry(Text name) {
-    applyEntry(ownSlot, name, null);
+    if (entries.containsKey(name)) {
+      applyEntry(ownSlot, name, null);
+      store.cache.markDirty(ownSlot);
+    }
   }
 
   /** Counts memory that the task keeps for its entries, until the store is closed. */
   public void addIndexBytes(int byteCount) {
-    store.account.addBytes(byteCount);
+    store.addPinnedBytes(byteCount);
   }
 
   @Override
   public boolean isEmpty(int slot) {
     return slot != ownSlot || entries.isEmpty();
+  }
+
+  @Override
+  boolean pinsKey(int slot) {
+    return !isEmpty(slot);
   }
 
   @Override
@@ -75,19 +78,7 @@ public final class SharedColumn extends UpdatedColumn {
       return;
     }
     if (isFull) {
-      snapshotNames.clear();
-      snapshotNames.addAll(entries.keySet());
-    }
-    for (int remaining = store.getSnapshotSliceBytes();
-        remaining > 0 && !snapshotNames.isEmpty(); ) {
-      Text name = snapshotNames.remove();
-      changedNames.add(name);
-      remaining -= name.getLength();
-    }
-    if (entries.isEmpty()) {
-      snapshotNames.clear();
-    } else if (!snapshotNames.isEmpty()) {
-      store.continueSnapshotWith(() -> markChanged(slot));
+      changedNames.addAll(entries.keySet());
     }
     encoder.writeUnsigned(changedNames.size());
     for (Text name : changedNames) {
@@ -119,7 +110,7 @@ public final class SharedColumn extends UpdatedColumn {
     ownSlot = slot;
     int previousSize = entries.size();
     entries.compute(name, (unused, previous) -> value);
-    store.account.addBytes(
+    store.addPinnedBytes(
         (entries.size() - previousSize) * (2L * name.getLength() + ENTRY_OVERHEAD_BYTES));
   }
 }

@@ -16,6 +16,11 @@ final class SlotArray<T> {
     return array == null ? 0 : ARRAY_OVERHEAD_BYTES + array.length;
   }
 
+  /** The slots from {@code slotLimit} on must have no element. */
+  void trim(int slotLimit) {
+    elements = Arrays.copyOf(elements, Math.min(slotLimit, elements.length));
+  }
+
   boolean contains(int slot) {
     return presentSlots.contains(slot);
   }

@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.state;
 
+import dev.gtflow.api.codec.Text;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 
@@ -11,8 +12,8 @@ final class SlotBindings {
   private int[] localSlots = new int[0];
   private int[] writerSlots = new int[0];
 
-  /** For each slot of the writer, a nonzero reference to its key if that is spilled. */
-  private long[] spilledKeys = new long[0];
+  /** For each slot of the writer, its key if that is evicted. */
+  final SlotArray<Text> evictedKeys = new SlotArray<>();
 
   boolean isUnused() {
     return localSlots.length == 0;
@@ -26,27 +27,14 @@ final class SlotBindings {
     return getSlot(writerSlots, localSlot);
   }
 
-  long findSpilledKey(int writerSlot) {
-    return writerSlot < spilledKeys.length ? spilledKeys[writerSlot] : 0;
-  }
-
   boolean isBound(int localSlot) {
     return findWriterSlot(localSlot) != NO_SLOT;
   }
 
-  void bindSpilledKey(int writerSlot, long reference) {
-    bindSlots(writerSlot, NO_SLOT);
-    if (writerSlot >= spilledKeys.length) {
-      spilledKeys = Arrays.copyOf(spilledKeys, localSlots.length);
-    }
-    spilledKeys[writerSlot] = reference;
-  }
-
   /** Replaces the bindings of both slots. {@code localSlot} may be {@link #NO_SLOT}. */
   void bindSlots(int writerSlot, int localSlot) {
-    if (writerSlot < spilledKeys.length) {
-      spilledKeys[writerSlot] = 0;
-    }
+    evictedKeys.set(writerSlot, null);
+
     writerSlots = setSlot(writerSlots, findLocalSlot(writerSlot), NO_SLOT);
     localSlots = setSlot(localSlots, getSlot(writerSlots, localSlot), NO_SLOT);
     localSlots = setSlot(localSlots, writerSlot, localSlot);

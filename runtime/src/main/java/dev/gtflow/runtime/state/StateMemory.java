@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.state;
 
+import dev.gtflow.runtime.run.compaction.RunSettings;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -14,19 +15,19 @@ public final class StateMemory {
   /** Jobs within their share may exceed the limit by this fraction of it. */
   private static final int OVERDRAFT_DIVISOR = 4;
 
-  private static final int HEADROOM_DIVISOR = 16;
+  private static final int HEADROOM_DIVISOR = 8;
+  private static final int MIN_INLINE_DIVISOR = 64;
+  private static final int INLINE_DIVISOR_PER_STORE = 8;
 
   /** A value of 13% of the heap has filled it. */
   private static final int COPIES_PER_LARGE_VALUE = 8;
 
-  /** Those of the stores that can be asked to spill. */
-  final Set<SpillPolicy> spillPolicies;
+  /** One for each store. */
+  final Set<KeyEvictor> evictors;
 
   private final long limitBytes;
   private final AtomicLong usedBytes;
   private final AtomicLong uncommittedBytes;
-  private final AtomicLong spilledBytes;
-  private final AtomicLong spilledKeyCount;
   private final AtomicLong largeValueBytes;
   private final Map<String, Long> bytesByJob;
   private final String jobName;
@@ -35,10 +36,8 @@ public final class StateMemory {
     this.limitBytes = limitBytes;
     usedBytes = new AtomicLong();
     uncommittedBytes = new AtomicLong();
-    spilledBytes = new AtomicLong();
-    spilledKeyCount = new AtomicLong();
     largeValueBytes = new AtomicLong();
-    spillPolicies = new CopyOnWriteArraySet<>();
+    evictors = new CopyOnWriteArraySet<>();
     bytesByJob = new ConcurrentSkipListMap<>();
     jobName = "";
   }
@@ -47,10 +46,8 @@ public final class StateMemory {
     limitBytes = shared.limitBytes;
     usedBytes = shared.usedBytes;
     uncommittedBytes = shared.uncommittedBytes;
-    spilledBytes = shared.spilledBytes;
-    spilledKeyCount = shared.spilledKeyCount;
     largeValueBytes = shared.largeValueBytes;
-    spillPolicies = shared.spillPolicies;
+    evictors = shared.evictors;
     bytesByJob = shared.bytesByJob;
     this.jobName = jobName;
   }
@@ -58,6 +55,12 @@ public final class StateMemory {
   /** Returns a view of the same memory whose use counts toward the share of a job. */
   public StateMemory forJob(String name) {
     return new StateMemory(this, name);
+  }
+
+  /** Returns {@code settings} for a new store. Its inline runs will stay in memory. */
+  public RunSettings limitInlineRuns(RunSettings settings) {
+    long divisor = Math.max(MIN_INLINE_DIVISOR, (long) INLINE_DIVISOR_PER_STORE * evictors.size());
+    return settings.withInlineBytes(Math.min(settings.inlineBytes(), limitBytes / divisor));
   }
 
   public long getLimitBytes() {
@@ -84,28 +87,19 @@ public final class StateMemory {
     return exceedsShare(limitBytes);
   }
 
-  /** Returns whether more state would soon make tasks spill or pause. */
+  /** Returns whether more state would soon make tasks evict keys. */
   public boolean isScarce() {
     return usedBytes.get() > limitBytes - limitBytes / HEADROOM_DIVISOR * 2;
   }
 
-  /** Leaves room for the changes of one checkpoint. */
+  /** Leaves room for the changes of one checkpoint, and for a flush until it is stored. */
   boolean isShareNearlyExhausted() {
     return exceedsShare(limitBytes - limitBytes / HEADROOM_DIVISOR);
   }
 
-  /** Returns how far the node is above the size at which it spills; negative below that. */
+  /** Returns how far the node is above the size at which it evicts keys; negative below that. */
   long getExcessBytes() {
     return usedBytes.get() - (limitBytes - limitBytes / HEADROOM_DIVISOR);
-  }
-
-  /** Returns the size of the node's spill files. */
-  public long getSpilledBytes() {
-    return spilledBytes.get();
-  }
-
-  public long getSpilledKeyCount() {
-    return spilledKeyCount.get();
   }
 
   /** State and the copies of each store's largest value may take 7/4 of the limit together. */
@@ -120,14 +114,6 @@ public final class StateMemory {
 
   void removeLargeValueBytes(long byteCount) {
     largeValueBytes.addAndGet(-byteCount);
-  }
-
-  void addSpilledBytes(long byteCount) {
-    spilledBytes.addAndGet(byteCount);
-  }
-
-  void addSpilledKeys(long keyCount) {
-    spilledKeyCount.addAndGet(keyCount);
   }
 
   private boolean exceedsShare(long maxBytes) {

@@ -5,17 +5,30 @@ import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.operator.KeyedTimer;
 
 /** At most one deadline for each key, ordered across keys. */
-public final class TimerColumn extends UpdatedColumn implements KeyedTimer, TimerQueue {
+public final class TimerColumn extends UpdatedColumn implements KeyedTimer, TimerQueue, SlotTimer {
   private final DeadlineQueue queue;
-  private final int timerIndex;
+  private final TimerIndex storedIndex;
   private long maxDeadline;
 
-  TimerColumn(KeyedStore store) {
+  TimerColumn(KeyedStore store, String name) {
     super(store);
     queue = new DeadlineQueue(store.account);
-    timerIndex =
-        store.keySpiller.addTimer(
-            slot -> queue.contains(slot) ? queue.getDeadline(slot) : Long.MAX_VALUE);
+
+    storedIndex = new TimerIndex(store.cache, name, this);
+  }
+
+  TimerIndex getIndex() {
+    return storedIndex;
+  }
+
+  @Override
+  public long getDeadline(int slot) {
+    return queue.contains(slot) ? queue.getDeadline(slot) : Long.MAX_VALUE;
+  }
+
+  @Override
+  public void trimSlots(int slotLimit) {
+    queue.trim(slotLimit);
   }
 
   @Override
@@ -52,9 +65,13 @@ public final class TimerColumn extends UpdatedColumn implements KeyedTimer, Time
     }
   }
 
+  /** The result is exact, so this may load keys. */
   @Override
   public long getNextDeadline() {
-    return Math.min(queue.getFirstDeadline(), store.keySpiller.index.getFirstDeadline(timerIndex));
+    while (storedIndex.getFirstDeadline() < queue.getFirstDeadline()) {
+      storedIndex.consumeEntries();
+    }
+    return queue.getFirstDeadline();
   }
 
   @Override
@@ -62,7 +79,7 @@ public final class TimerColumn extends UpdatedColumn implements KeyedTimer, Time
     if (getNextDeadline() > timeMillis) {
       return false;
     }
-    store.keySpiller.loadEarlierKey(timerIndex, queue.getFirstDeadline());
+
     store.selectSlot(queue.getFirstSlot());
     cancel();
     return true;
@@ -71,11 +88,6 @@ public final class TimerColumn extends UpdatedColumn implements KeyedTimer, Time
   @Override
   public boolean isEmpty(int slot) {
     return !queue.contains(slot);
-  }
-
-  @Override
-  boolean canSpillKey(int slot) {
-    return true;
   }
 
   @Override

@@ -3,12 +3,11 @@ package dev.gtflow.runtime.state;
 import dev.gtflow.api.codec.Text;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Values by key that no checkpoint holds. They cannot spill, so the least recently written are
- * evicted when declared state needs the memory.
+ * Values by key that no checkpoint holds. No run holds them either, so the least recently written
+ * are evicted when declared state needs the memory.
  */
 public final class TransientValues {
   private static final int ENTRY_OVERHEAD_BYTES = 120;
@@ -22,14 +21,6 @@ public final class TransientValues {
 
   public TransientValues(KeyedStore store) {
     this.store = store;
-  }
-
-  public boolean isEmpty() {
-    return valuesByKey.isEmpty();
-  }
-
-  int getValueCount() {
-    return valuesByKey.size();
   }
 
   public byte @Nullable [] findValue(Text key) {
@@ -46,18 +37,11 @@ public final class TransientValues {
     addBytes(ENTRY_OVERHEAD_BYTES + key.getLength() + value.length);
   }
 
-  public void removeValue(Text key) {
+  private void removeValue(Text key) {
     byte[] value = valuesByKey.remove(key);
     if (value != null) {
       addBytes(-(ENTRY_OVERHEAD_BYTES + key.getLength() + value.length));
     }
-  }
-
-  /** Removes the least recently written value, and passes it with its key to {@code consumer}. */
-  void moveOldestValue(BiConsumer<byte[], byte[]> consumer) {
-    Map.Entry<Text, byte[]> oldest = valuesByKey.entrySet().iterator().next();
-    consumer.accept(oldest.getKey().toByteArray(), oldest.getValue());
-    removeValue(oldest.getKey());
   }
 
   private void addBytes(int byteCount) {

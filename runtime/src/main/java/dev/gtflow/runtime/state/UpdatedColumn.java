@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.state;
 
 import dev.gtflow.api.codec.Encoder;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** A column outside the key's row. It tracks its changed slots, and writes an update for each. */
@@ -8,6 +9,7 @@ abstract class UpdatedColumn implements Column {
   final KeyedStore store;
   private final SlotSet changedSlots = new SlotSet();
 
+  private final AtomicLong totalSize = new AtomicLong();
   private @Nullable Runnable activation;
 
   UpdatedColumn(KeyedStore store) {
@@ -21,13 +23,30 @@ abstract class UpdatedColumn implements Column {
     return 0;
   }
 
-  /**
-   * Returns whether the slot was cleared. Its next update then omits the removals that this
-   * implies.
-   */
-  boolean takeClearFlag(int slot) {
+  /** Returns the entry count of a list or map column, over all keys. Any thread may call this. */
+  final long getTotalSize() {
+    return totalSize.get();
+  }
+
+  final void addToTotalSize(long amount) {
+    totalSize.setOpaque(totalSize.getPlain() + amount);
+  }
+
+  /** Returns whether a full update must include this column. */
+  boolean hasContent(int slot) {
+    return !isEmpty(slot);
+  }
+
+  /** Returns whether the slot holds state of the whole task, so that it must stay in memory. */
+  boolean pinsKey(int slot) {
     return false;
   }
+
+  /** Frees what runs hold for a clean key that stays in memory. */
+  void evictEntries(int slot) {}
+
+  /** Frees the memory of the slots from {@code slotLimit} on, which are all free. */
+  void trimSlots(int slotLimit) {}
 
   /** Keeps this column out of its store until {@link #activate} runs {@code action}. */
   final void deferActivation(Runnable action) {
@@ -39,14 +58,6 @@ abstract class UpdatedColumn implements Column {
       activation.run();
       activation = null;
     }
-  }
-
-  /** Moves the slot's content to the disk, if this column can; see {@link CellSpiller}. */
-  void spillCell(int slot) {}
-
-  /** Returns whether one update holds all of the slot's content; see {@link KeySpiller}. */
-  boolean canSpillKey(int slot) {
-    return isEmpty(slot);
   }
 
   final void markChanged(int slot) {

@@ -6,14 +6,10 @@ import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.state.ValueState;
-import dev.gtflow.protocol.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Value state. Values are kept encoded, so that they pin no input batch and have a known size. A
- * cell is that array, or its {@link CellSpiller.Block}.
- */
-final class ValueColumn<T> extends CellColumn<Object> implements ValueState<T> {
+/** Value state. Values are kept encoded, so that they pin no input batch and have a known size. */
+final class ValueColumn<T> extends CellColumn implements ValueState<T> {
   private final StateCodec<T> codec;
   private final @Nullable ValueCache<T> cache;
 
@@ -29,9 +25,9 @@ final class ValueColumn<T> extends CellColumn<Object> implements ValueState<T> {
 
   @Override
   public @Nullable T get() {
-    Object cell = findCurrentCell();
-    if (!(cell instanceof byte[] encoded)) {
-      return cell == null ? null : decode(store.spiller.readBlock((CellSpiller.Block) cell));
+    byte[] encoded = findCurrentCell();
+    if (encoded == null) {
+      return null;
     }
     if (cache == null || !cache.touchSlot(store.currentSlot)) {
       return decode(encoded);
@@ -48,11 +44,12 @@ final class ValueColumn<T> extends CellColumn<Object> implements ValueState<T> {
   @Override
   public void set(T value) {
     Text encoded = codec.encodeUnchecked(value);
-    if (codec.exceedsLimit(encoded) && encoded.getLength() > getEncodedLength(findCurrentCell())) {
+    byte[] cell = findCurrentCell();
+    if (codec.exceedsLimit(encoded) && (cell == null || encoded.getLength() > cell.length)) {
       throw codec.createSizeError();
     }
     boolean wasCached = cache != null && cache.find(store.currentSlot) != null;
-    byte[] cell = findCurrentCell() instanceof byte[] resident ? resident : null;
+
     // Only a key's last value reaches the checkpoint.
     store.countChangedBytes(
         encoded.getLength() - (cell != null && hasChanges(store.currentSlot) ? cell.length : 0));
@@ -77,7 +74,7 @@ final class ValueColumn<T> extends CellColumn<Object> implements ValueState<T> {
 
   @Override
   void writeCell(int slot, boolean isFull, Encoder encoder) {
-    byte[] cell = readCell(slot);
+    byte[] cell = cells.get(slot);
     writeOptionalBytes(encoder, cell == null ? null : Text.wrap(cell, 0, cell.length));
   }
 
@@ -92,38 +89,11 @@ final class ValueColumn<T> extends CellColumn<Object> implements ValueState<T> {
     replace(slot, null);
   }
 
-  @Override
-  boolean canSpillKey(int slot) {
-    return true;
-  }
-
-  @Override
-  void spillCell(int slot) {
-    CellSpiller.Block block =
-        cells.get(slot) instanceof byte[] encoded
-            ? store.spiller.writeBlock(Bytes.wrap(encoded))
-            : null;
-    if (block != null) {
-      replace(slot, block);
+  private void replace(int slot, byte @Nullable [] cell) {
+    setCell(slot, cell);
+    if (cache != null) {
+      cache.remove(slot);
     }
-  }
-
-  private byte @Nullable [] readCell(int slot) {
-    Object cell = cells.get(slot);
-    return cell instanceof CellSpiller.Block block ? store.spiller.readBlock(block) : (byte[]) cell;
-  }
-
-  private static int getEncodedLength(@Nullable Object cell) {
-    if (cell instanceof CellSpiller.Block block) {
-      return block.length();
-    }
-    return cell == null ? 0 : ((byte[]) cell).length;
-  }
-
-  private static long estimateBytes(@Nullable Object cell) {
-    return cell instanceof CellSpiller.Block
-        ? CellSpiller.BLOCK_HANDLE_BYTES
-        : SlotArray.estimateBytes((byte[]) cell);
   }
 
   private T decode(byte[] encoded) {
@@ -133,22 +103,10 @@ final class ValueColumn<T> extends CellColumn<Object> implements ValueState<T> {
   private void update(byte @Nullable [] encoded) {
     int slot = store.currentSlot;
     if (store.isInTransaction()) {
-      byte[] previous = readCell(slot);
+      byte[] previous = cells.get(slot);
       store.addUndoAction(() -> replace(slot, previous));
     }
     replace(slot, encoded);
     markChanged(slot);
-  }
-
-  private void replace(int slot, @Nullable Object cell) {
-    Object previous = cells.get(slot);
-    if (previous instanceof CellSpiller.Block block) {
-      store.spiller.releaseBlock(block);
-    }
-    store.account.addBytes(estimateBytes(cell) - estimateBytes(previous));
-    cells.set(slot, cell);
-    if (cache != null) {
-      cache.remove(slot);
-    }
   }
 }

@@ -15,8 +15,6 @@ import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.spec.TaskPhase;
 import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.KeyedStore;
-import dev.gtflow.runtime.state.SpillFile;
-import dev.gtflow.runtime.state.StateMemory;
 import dev.gtflow.runtime.task.InputSelector.Input;
 import java.util.HexFormat;
 import java.util.List;
@@ -54,7 +52,6 @@ final class ChainDriver implements TaskComponent {
   private final JobGraph graph;
   private final EventLoop loop;
   private final ChainPorts ports;
-  private final SpillDriver spills;
   private final KeyedStore store;
   private final OperatorChain chain;
 
@@ -76,23 +73,15 @@ final class ChainDriver implements TaskComponent {
       TaskPhase phase,
       LoadedJob code,
       ChainPorts ports,
-      StateMemory memory,
-      SpillFile spillFile,
+      KeyedStore store,
       TaskLoop loop,
-      HostPort host,
       NodeServices services) {
     this.loop = loop;
     this.ports = ports;
     graph = code.graph();
 
-    int snapshotSliceBytes = spec.settings().checkpointLimits().maxEntryBytes() / 4;
-    store =
-        new KeyedStore(
-            memory,
-            spillFile,
-            services.environment().createRandom().nextLong(),
-            snapshotSliceBytes);
-    spills = new SpillDriver(store, loop, host);
+    this.store = store;
+
     chain =
         new OperatorChain(
             spec.plan(), spec.group().id(), spec.id().partition(), code, ports, store);
@@ -102,7 +91,7 @@ final class ChainDriver implements TaskComponent {
             .metrics()
             .counter(
                 "gtflow_task_records_total", "Input records processed.", spec.getMetricLabels());
-    selector = new InputSelector(spec, phase, chain, ports, memory);
+    selector = new InputSelector(spec, phase, chain, ports, store.getNodeMemory());
     interruptions =
         store.getIdleTimers().stream()
                 .anyMatch(timers -> timers.getTimeoutMillis() > InputWatermark.MAX_GRACE_MILLIS)
@@ -153,7 +142,7 @@ final class ChainDriver implements TaskComponent {
   }
 
   long countPendingUpdates() {
-    return chain.countPendingUpdates() + store.getInternalColumns().countPersistableValues();
+    return chain.countPendingUpdates();
   }
 
   boolean hasDeferredWork() {
@@ -167,7 +156,8 @@ final class ChainDriver implements TaskComponent {
       return;
     }
     chain.checkOperatorMemory();
-    spills.spillIfDue(this::isBlockedByState);
+    store.getLog().holdMerges(!selector.getPhase().isOpen());
+    store.getLog().limitMemory();
     if (interruptions != null) {
       interruptions.resetIfUnused(ports.getCurrentTimeMillis());
       if (interruptions.tryBeginPoll(ports.getCurrentTimeMillis())) {
@@ -185,7 +175,9 @@ final class ChainDriver implements TaskComponent {
     // The completion of the checkpoint is an action on the loop, so it resumes the work.
     for (int round = 1; !store.isCheckpointNeeded(); round++) {
       JobThread.awaitFreeHeap();
-      if (!runRound()) {
+      boolean hasProgress = runRound();
+      store.getLog().limitMemory();
+      if (!store.getLog().tryWarmUp() && !hasProgress) {
         scheduleWakeUp();
         return;
       }
@@ -206,7 +198,7 @@ final class ChainDriver implements TaskComponent {
 
   @Override
   public CompletableFuture<Void> finishRestore() {
-    store.finishReplay();
+    store.getLog().finishReplay();
     selector.finishRestore();
     if (interruptions != null) {
       interruptions.finishRestore();
@@ -221,9 +213,13 @@ final class ChainDriver implements TaskComponent {
 
   @Override
   public Optional<String> getStallCause() {
-    return spills.isRestoreWaiting() || isBlockedByState()
-        ? Optional.of(spills.describeLimit())
-        : Optional.empty();
+    if (!isBlockedByState()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        store.getLog().isBacklogged()
+            ? "keyed state changes faster than the servers' disks store and merge it"
+            : store.getNodeMemory().describeLimit());
   }
 
   @Override
@@ -235,8 +231,7 @@ final class ChainDriver implements TaskComponent {
   /** Gives each kind of work one turn, and returns whether any made progress. */
   private boolean runRound() {
     List<Input> inputs = selector.selectInputs();
-    boolean hasProgress = store.getInternalColumns().persistTransientValues();
-    hasProgress |= chain.runResumptions();
+    boolean hasProgress = chain.runResumptions();
     if (deferredWorkDone != null && !hasDeferredWork()) {
       CompletableFuture<Void> done = deferredWorkDone;
       deferredWorkDone = null;

@@ -31,10 +31,10 @@ import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.node.TaskErrors;
 import dev.gtflow.runtime.restore.StateImport;
 import dev.gtflow.runtime.restore.TaskRestorer;
+import dev.gtflow.runtime.run.RunContext;
 import dev.gtflow.runtime.spec.TaskPhase;
 import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.KeyedStore;
-import dev.gtflow.runtime.state.SpillFile;
 import dev.gtflow.runtime.state.StateMemory;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -63,7 +63,6 @@ public final class Task implements TaskContext, ChannelContext {
   private final TaskLifecycle lifecycle = new TaskLifecycle();
   private final TaskLoop loop;
   private final TaskFailureHandler failures;
-  private final SpillFile spillFile;
   private final TaskMonitor monitor;
   private final ChainPorts ports;
   private final TaskChannels channels;
@@ -86,8 +85,7 @@ public final class Task implements TaskContext, ChannelContext {
       TaskPhase phase,
       NodeServices services,
       HostPort host,
-      StateMemory stateMemory,
-      String spillPath) {
+      StateMemory stateMemory) {
     this.spec = spec;
     this.services = services;
     this.stateMemory = stateMemory.forJob(spec.job().name());
@@ -96,8 +94,8 @@ public final class Task implements TaskContext, ChannelContext {
     EventLoop thread = services.environment().createLoop(spec.getLoopName());
     loop = new TaskLoop(thread, services.getMainLoop(), this::makeProgress);
     failures = new TaskFailureHandler(spec.id(), lifecycle, loop, host, this::reportSuspension);
-    spillFile = new SpillFile(services.environment().getDisk(), spillPath);
-    monitor = new TaskMonitor(spec, spillFile, loop.nowNanos());
+
+    monitor = new TaskMonitor(spec, loop.nowNanos());
     ports =
         new ChainPorts(
             spec, services, this, new InputWatermark(this, spec, host, services.clock()));
@@ -388,11 +386,10 @@ public final class Task implements TaskContext, ChannelContext {
           // Libraries in the job's jar find their services and resources through this loader.
           Thread.currentThread().setContextClassLoader(code.join().classLoader());
           ChainDriver driver =
-              new ChainDriver(
-                  spec, phase, code.join(), ports, stateMemory, spillFile, loop, host, services);
+              new ChainDriver(spec, phase, code.join(), ports, createStore(), loop, services);
           addComponent(driver);
-          driver.getStore().setFormatLevelSource(this::getFeatureLevel);
-          addParticipant(SectionNames.KEYED_STATE, driver.getStore());
+
+          addParticipant(SectionNames.KEYED_STATE, driver.getStore().getLog());
           addParticipant(InputBacklog.SECTION_NAME, driver.getInputs().getBacklog());
           chain = driver;
           driver.publishTo(monitor);
@@ -425,9 +422,14 @@ public final class Task implements TaskContext, ChannelContext {
         .thenCompose(
             log -> {
               checkpointLog = log;
-              return chain != null && spec.isImporting()
-                  ? importState(chain).thenCompose(imported -> restorer.writeSnapshot(log))
-                  : replayLog(restorer, log);
+              if (chain != null) {
+                chain.getStore().getLog().permitWrites();
+              }
+              if (chain == null || !spec.isImporting()) {
+                return replayLog(restorer, log);
+              }
+
+              return importState(chain).thenCompose(imported -> restorer.writeSnapshot(log));
             });
   }
 
@@ -445,7 +447,6 @@ public final class Task implements TaskContext, ChannelContext {
             driver.getOperators(),
             driver.getStore(),
             driver.getInputs().getBacklog(),
-            stateMemory,
             source -> index -> loop.callMainLoopNow(() -> host.readImportedPage(source, index)),
             this::createMigrationStore)
         .importState(
@@ -467,11 +468,14 @@ public final class Task implements TaskContext, ChannelContext {
   }
 
   private KeyedStore createMigrationStore() {
-    long seed = services.environment().createRandom().nextLong();
-    SpillFile file = new SpillFile(services.environment().getDisk(), spec.getSpillPath(seed));
-    migrationStore = new KeyedStore(stateMemory, file, seed);
-    migrationStore.setFormatLevelSource(this::getFeatureLevel);
+    migrationStore = createStore();
     return migrationStore;
+  }
+
+  private KeyedStore createStore() {
+    RunContext context =
+        new RunPort(services, host, loop, monitor).createContext(spec, stateMemory);
+    return new KeyedStore(stateMemory, context, spec.getHashRange(), context.random().nextLong());
   }
 
   private CompletableFuture<TaskLog> openLog(LogId id) {
@@ -506,8 +510,7 @@ public final class Task implements TaskContext, ChannelContext {
           .getMeter()
           .recordWork(
               loop.nowNanos() - startNanos,
-              chain == null ? 0 : chain.getStore().getUsedBytes(),
-              chain == null ? 0 : chain.getStore().getSpilledKeyCount(),
+              chain == null ? 0 : chain.getStore().getPinnedBytes(),
               scheduler.getTiming());
     }
     monitor.publish(

@@ -21,13 +21,12 @@ import dev.gtflow.api.internal.plan.Planner;
 import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
+import dev.gtflow.runtime.run.compaction.RunSettings;
 import dev.gtflow.runtime.state.KeyedStore;
-import dev.gtflow.runtime.state.SpillFile;
+import dev.gtflow.runtime.state.SimulatedRuns;
 import dev.gtflow.runtime.state.StateMemory;
-import dev.gtflow.simulator.SimulatedDisk;
-import dev.gtflow.simulator.Simulator;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +45,11 @@ final class EventTimeChain implements ChainEnvironment, ChainOutput {
   final StateMemory memory;
   KeyedStore store;
   OperatorChain chain;
-  final SimulatedDisk disk = new Simulator(0).createDisk();
+  private final SimulatedRuns runs = new SimulatedRuns(0);
+
+  /** Whether the disks take no run. */
+  boolean isStorageStalled;
+
   long deploymentId;
   long maxUsedBytes;
   int maxSectionBytes;
@@ -92,8 +95,9 @@ final class EventTimeChain implements ChainEnvironment, ChainOutput {
   /** Imports the logs of other tasks, as after a repartitioning. */
   void importState(EventTimeChain... sources) {
     for (EventTimeChain source : sources) {
-      source.sections.forEach(section -> store.importSection(section, hash -> true));
-      store.finishReplay();
+      source.sections.forEach(section -> store.getLog().importSection(section, hash -> true));
+      store.getLog().finishImport().join();
+      store.getLog().finishReplay();
     }
   }
 
@@ -109,7 +113,12 @@ final class EventTimeChain implements ChainEnvironment, ChainOutput {
 
   /** Runs one round of callbacks and a checkpoint, and returns whether any callback ran. */
   boolean runCallbacks() {
+    // A task starts no round while a checkpoint is needed.
+    if (store.isCheckpointNeeded()) {
+      writeCheckpoint();
+    }
     boolean hasRun = chain.runResumptions();
+    store.getLog().limitMemory();
     writeCheckpoint();
     return hasRun;
   }
@@ -122,11 +131,17 @@ final class EventTimeChain implements ChainEnvironment, ChainOutput {
 
   void writeCheckpoint() {
     maxUsedBytes = Math.max(maxUsedBytes, store.getUsedBytes());
-    CheckpointSection section = store.writeSection();
+    if (store.getLog().isSnapshotNeeded()) {
+      store.getLog().beginSnapshot();
+    }
+    CheckpointSection section = store.getLog().writeSection();
     Bytes content = Bytes.wrap(Bytes.concatenate(section.parts()).toArray().clone());
     sections.add(content);
     maxSectionBytes = Math.max(maxSectionBytes, content.length());
     section.onDurable().run();
+    if (!isStorageStalled) {
+      runs.runFor(Duration.ofMillis(250));
+    }
   }
 
   Bytes accessState(String key, Optional<Bytes> replacement) {
@@ -154,18 +169,18 @@ final class EventTimeChain implements ChainEnvironment, ChainOutput {
         == 0) {
       throw new AssertionError("the state limit has paused the input");
     }
+    store.getLog().limitMemory();
     if (store.isCheckpointNeeded()) {
       writeCheckpoint();
     }
   }
 
   private void restoreChain() {
-    store =
-        new KeyedStore(memory, new SpillFile(disk, "spill-" + sections.size()), sections.size());
-    store.setFormatLevelSource(() -> FormatLevel.CURRENT);
+    store = runs.createStore(memory, memory.limitInlineRuns(RunSettings.DEFAULT), 0);
+
     chain = new OperatorChain(plan, plan.getChainOf(stageName).groupId(), 0, job, this, store);
-    sections.forEach(store::restoreSection);
-    store.finishReplay();
+    sections.forEach(store.getLog()::restoreSection);
+    store.getLog().finishReplay();
   }
 
   @Override

@@ -194,8 +194,8 @@ class EventTimeStateTest {
   void pausesABacklogWhoseWindowsExceedTheStateLimit() {
     EventTimeChain task =
         createTaskWithBacklog(EventWindows.ofHopping(Duration.ofMillis(100), Duration.ofMillis(1)));
-    // The windows would otherwise spill.
-    task.disk.failWritesIf(path -> true);
+    // The windows would otherwise be evicted.
+    task.isStorageStalled = true;
 
     task.runUntilIdle();
 
@@ -204,7 +204,7 @@ class EventTimeStateTest {
   }
 
   @Test
-  void countsABroadcastTableAndSnapshotsItInSlices() {
+  void countsABroadcastTableAndFlushesItToARun() {
     EventTimeChain task =
         new EventTimeChain(
             "join",
@@ -223,8 +223,8 @@ class EventTimeStateTest {
     task.sections.clear();
     task.maxSectionBytes = 0;
 
-    task.store.beginSnapshot();
-    while (!task.store.isSnapshotComplete()) {
+    task.store.getLog().beginSnapshot();
+    while (!task.store.getLog().isSnapshotComplete()) {
       task.writeCheckpoint();
     }
     task.restart();

@@ -39,9 +39,7 @@ import dev.gtflow.api.state.ValueState;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.state.KeyPrefetcher;
 import dev.gtflow.runtime.state.KeyedStore;
-import dev.gtflow.runtime.state.SpillFile;
 import dev.gtflow.runtime.state.StateMemory;
-import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -391,8 +389,8 @@ class OperatorChainTest {
   private OperatorChain restoreChain(Job job, KeyedStore previousStore) {
     KeyedStore store = createStore();
     OperatorChain chain = createChain(job, store);
-    store.restoreSection(Bytes.concatenate(previousStore.writeSection().parts()));
-    store.finishReplay();
+    store.getLog().restoreSection(Bytes.concatenate(previousStore.getLog().writeSection().parts()));
+    store.getLog().finishReplay();
     return chain;
   }
 
@@ -408,8 +406,7 @@ class OperatorChainTest {
   }
 
   private static KeyedStore createStore() {
-    SpillFile spillFile = new SpillFile(new Simulator(0).createDisk(), "spill");
-    return new KeyedStore(new StateMemory(2 << 20), spillFile, 1);
+    return KeyedStore.createInMemory(new StateMemory(2 << 20), 1);
   }
 
   private OperatorChain createChain(boolean hasDeadLetters) {

@@ -17,53 +17,38 @@ import dev.gtflow.api.operator.Output;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.state.KeyedStore;
-import dev.gtflow.runtime.state.SpillFile;
+import dev.gtflow.runtime.state.StateLog;
 import dev.gtflow.runtime.state.StateMemory;
-import dev.gtflow.simulator.Simulator;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class StateMigrationTest {
   private static final byte[] KEY_BYTES = {'a'};
 
   @Test
-  void boundsTheUnwrittenChangesOfOneKey() {
-    AtomicInteger sectionCount = new AtomicInteger();
+  void flushesWithinOneLargeKey() {
+    KeyedStore target = migrateList(1, 4096);
 
-    KeyedStore target = migrateList(1, 4096, sectionCount::incrementAndGet);
-
-    // The list has 4 MiB, and this store may have 256 KiB of unwritten changes.
-    assertThat(sectionCount).hasValueGreaterThanOrEqualTo(15);
+    // The list has 4 MiB, which is twice the state limit.
+    assertThat(target.getUsedBytes() - target.getLog().getStatistics().heapBytes())
+        .isLessThan(1 << 20);
     assertThat(target.getListSizes()).containsEntry("collect/list", 4096L);
   }
 
   @Test
-  void anInterruptedSecondImportKeepsTheResultOfTheFirst() {
-    List<Bytes> first = writeSnapshot(migrateList(1, 4000, () -> {}));
-    List<Bytes> second = writeSnapshot(migrateList(2, 4000, () -> {}));
-    assertThat(second).hasSizeGreaterThan(1);
-
-    for (int count = 1; count <= second.size(); count++) {
-      KeyedStore restored = createTarget(3);
-      first.forEach(restored::restoreSection);
-      second.subList(0, count).forEach(restored::restoreSection);
-      assertThat(restored.getListSizes()).containsEntry("collect/list", 4000L);
+  void aSecondImportReplacesTheResultOfTheFirst() {
+    KeyedStore restored = createTarget(3);
+    for (int seed = 1; seed <= 2; seed++) {
+      StateLog log = migrateList(seed, 4000).getLog();
+      log.beginSnapshot();
+      restored.getLog().restoreSection(Bytes.concatenate(log.writeSection().parts()));
     }
+    restored.getLog().finishReplay();
+    assertThat(restored.getListSizes()).containsEntry("collect/list", 4000L);
   }
 
-  private static List<Bytes> writeSnapshot(KeyedStore store) {
-    List<Bytes> sections = new ArrayList<>();
-    store.beginSnapshot();
-    while (!store.isSnapshotComplete()) {
-      sections.add(Bytes.wrap(Bytes.concatenate(store.writeSection().parts()).toArray().clone()));
-    }
-    return sections;
-  }
-
-  private static KeyedStore migrateList(long seed, int elementCount, Runnable memoryCheck) {
+  private static KeyedStore migrateList(long seed, int elementCount) {
     KeyedStore source = createStore(seed);
     KeyedStore target = createTarget(seed);
     StateMigration migration =
@@ -72,7 +57,7 @@ class StateMigrationTest {
     for (int index = 0; index < elementCount; index++) {
       source.getAccessor("collect/list").adder().accept(List.<Object>of(new byte[1024]));
     }
-    migration.convertState(memoryCheck);
+    migration.convertState().join();
     return target;
   }
 
@@ -111,7 +96,6 @@ class StateMigrationTest {
   }
 
   private static KeyedStore createStore(long seed) {
-    return new KeyedStore(
-        new StateMemory(2 << 20), new SpillFile(new Simulator(0).createDisk(), "spill"), seed);
+    return KeyedStore.createInMemory(new StateMemory(2 << 20), seed);
   }
 }

@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.runtime.state.KeyedStore;
-import dev.gtflow.runtime.state.SpillFile;
 import dev.gtflow.runtime.state.StateMemory;
-import dev.gtflow.simulator.Simulator;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -60,11 +58,7 @@ class HeapWatchdogTest {
   @CsvSource({"2, false, false", "5, false, true", "2, true, true"})
   void aResizedKeyTableDoesNotCountAgainstItsCall(
       long addedMebibytes, boolean isNewCall, boolean isAbortExpected) {
-    KeyedStore store =
-        new KeyedStore(
-            new StateMemory(Long.MAX_VALUE),
-            new SpillFile(new Simulator(0).createDisk(), "spill"),
-            1);
+    KeyedStore store = KeyedStore.createInMemory(new StateMemory(Long.MAX_VALUE), 1);
     store.open();
     ByteBuffer key = ByteBuffer.allocate(Integer.BYTES);
     for (int index = 0; index < 70_000; index++) {

@@ -113,7 +113,6 @@ class BlockedTasksTest {
             new StateMemory(1 << 20),
             new ReplayLimiter(services.getMainLoop(), 0),
             ticks,
-            0,
             null);
     TaskMonitor monitor = handle.getMonitor();
     monitor.publish(

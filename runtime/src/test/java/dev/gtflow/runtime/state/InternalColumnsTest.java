@@ -6,7 +6,6 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.simulator.Simulator;
 import org.junit.jupiter.api.Test;
 
 class InternalColumnsTest {
@@ -21,8 +20,8 @@ class InternalColumnsTest {
     KeyedStore store = createStore(2);
     ValueState<String> value = openValue(store);
 
-    store.restoreSection(Bytes.concatenate(previous.writeSection().parts()));
-    store.finishReplay();
+    store.getLog().restoreSection(Bytes.concatenate(previous.getLog().writeSection().parts()));
+    store.getLog().finishReplay();
 
     store.selectKey(new byte[1], 0, 1);
     assertThat(value.get()).isEqualTo("balance");
@@ -32,24 +31,17 @@ class InternalColumnsTest {
   @Test
   void transientValuesLeaveMostMemoryToDeclaredState() {
     KeyedStore store = createStore(1);
-    ValueState<Integer> value =
-        store.getInternalColumns().createValueWithFallback("sender", Codecs.INT);
-    store.open();
-
+    TransientValues values = new TransientValues(store);
     for (int index = 0; index < 20_000; index++) {
-      byte[] key = Codecs.INT.encode(index);
-      store.selectKey(key, 0, key.length);
-      value.set(index);
-      assertThat(value.get()).isEqualTo(index);
-      store.writeSection().onDurable().run();
+      byte[] value = Codecs.INT.encode(index);
+      values.putValue(Text.of("key-" + index), value);
+      assertThat(values.findValue(Text.of("key-" + index))).isEqualTo(value);
     }
-
     assertThat(store.getUsedBytes()).isLessThan(store.getNodeMemory().getLimitBytes() / 3);
   }
 
   private static KeyedStore createStore(long seed) {
-    return new KeyedStore(
-        new StateMemory(1 << 20), new SpillFile(new Simulator(0).createDisk(), "spill"), seed);
+    return KeyedStore.createInMemory(new StateMemory(1 << 20), seed);
   }
 
   private static ValueState<String> openValue(KeyedStore store) {

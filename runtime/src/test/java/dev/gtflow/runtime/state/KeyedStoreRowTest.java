@@ -6,7 +6,6 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.state.RowState;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.simulator.Simulator;
 import java.lang.Character.UnicodeScript;
 import java.time.DayOfWeek;
 import java.util.ArrayList;
@@ -29,8 +28,7 @@ class KeyedStoreRowTest {
     final RowState<UnicodeScript> row;
 
     Rows(long seed, boolean hasAddedState) {
-      SpillFile spillFile = new SpillFile(new Simulator(0).createDisk(), "spill");
-      store = new KeyedStore(new StateMemory(1 << 30), spillFile, seed, 500);
+      store = KeyedStore.createInMemory(new StateMemory(seed % 2 == 0 ? 20_000 : 1 << 30), seed);
       if (hasAddedState) {
         store.createRowState("added", DayOfWeek.class);
       }
@@ -62,18 +60,21 @@ class KeyedStoreRowTest {
   void trimmedLogsOfTwoStoresImportIntoAnyPartition(@ForAll long seed) {
     Random random = new Random(seed);
     Map<String, long[]> model = new TreeMap<>();
-    List<Bytes> sections = new ArrayList<>();
-    for (String keyPrefix : List.of("a", "a key that is not stored inline ")) {
-      model.putAll(writeRandomLog(keyPrefix, random, sections));
-    }
     int partition = random.nextInt(3);
     Rows target = new Rows(random.nextLong(), true);
-
-    sections.forEach(
-        section ->
-            target.store.importSection(
-                section, hash -> Partitioner.selectPartition(hash, 3) == partition));
-    target.store.finishReplay();
+    for (String keyPrefix : List.of("a", "a key that is not stored inline ")) {
+      List<Bytes> sections = new ArrayList<>();
+      model.putAll(writeRandomLog(keyPrefix, random, sections));
+      sections.forEach(
+          section ->
+              target
+                  .store
+                  .getLog()
+                  .importSection(
+                      section, hash -> Partitioner.selectPartition(hash, 3) == partition));
+      target.store.getLog().finishImport().join();
+    }
+    target.store.getLog().finishReplay();
 
     model
         .keySet()
@@ -111,7 +112,7 @@ class KeyedStoreRowTest {
         rows.selectKey("key-" + index);
         rows.row.add(FIELDS[0], amount);
       }
-      sectionBytes = Bytes.concatenate(rows.store.writeSection().parts()).length();
+      sectionBytes = Bytes.concatenate(rows.store.getLog().writeSection().parts()).length();
     }
 
     assertThat(sectionBytes).isBetween(1000, 5100);
@@ -119,15 +120,15 @@ class KeyedStoreRowTest {
 
   private static Rows restoreRows(long seed, List<Bytes> log) {
     Rows rows = new Rows(seed, false);
-    log.forEach(rows.store::restoreSection);
-    rows.store.finishReplay();
+    log.forEach(rows.store.getLog()::restoreSection);
+    rows.store.getLog().finishReplay();
     return rows;
   }
 
   private static Bytes setFirstField(Rows rows, String key, long value) {
     rows.selectKey(key);
     rows.row.set(FIELDS[0], value);
-    return Bytes.concatenate(rows.store.writeSection().parts());
+    return Bytes.concatenate(rows.store.getLog().writeSection().parts());
   }
 
   /** Appends one store's trimmed log to {@code sections}, and returns its expected rows. */
@@ -143,17 +144,17 @@ class KeyedStoreRowTest {
       }
       if (passStart < 0 && random.nextInt(4) == 0) {
         passStart = log.size();
-        rows.store.beginSnapshot();
+        rows.store.getLog().beginSnapshot();
       }
-      log.add(Bytes.concatenate(rows.store.writeSection().parts()));
-      if (passStart >= 0 && rows.store.isSnapshotComplete()) {
+      log.add(Bytes.concatenate(rows.store.getLog().writeSection().parts()));
+      if (passStart >= 0 && rows.store.getLog().isSnapshotComplete()) {
         log.subList(0, passStart).clear();
         passStart = -1;
       }
       if (random.nextInt(15) == 0) {
         rows = new Rows(random.nextLong(), checkpoint > 30);
-        log.forEach(rows.store::restoreSection);
-        rows.store.finishReplay();
+        log.forEach(rows.store.getLog()::restoreSection);
+        rows.store.getLog().finishReplay();
         passStart = -1;
         rows.assertMatches(model);
       }

@@ -9,13 +9,11 @@ import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.internal.graph.StateSpec;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
+import dev.gtflow.api.state.OrderedMapState;
 import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.guard.JobLimitError;
-import dev.gtflow.simulator.SimulatedDisk;
-import dev.gtflow.simulator.Simulator;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +29,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
-/** Compares the store with plain collections, across snapshots, trimming and restores. */
+/** The store's limits, imports and cache; {@link StoreModelTest} has its operations. */
 class KeyedStoreTest {
   private enum Field {
     FIRST,
@@ -52,13 +50,11 @@ class KeyedStoreTest {
 
   private static final class States {
     final StateMemory memory;
-    final SimulatedDisk disk = new Simulator(0).createDisk();
     final KeyedStore store;
     final RowState<Field> row;
     final ValueState<String> value;
     final ListState<String> list;
     final MapState<Long, String> map;
-    int formatLevel = FormatLevel.V3;
 
     States(long seed) {
       this(seed, seed % 2 == 0 ? 1 : 200_000);
@@ -70,12 +66,12 @@ class KeyedStoreTest {
 
     States(long seed, StateMemory memory) {
       this.memory = memory;
-      store = new KeyedStore(memory, new SpillFile(disk, "spill"), seed, 300);
+      store = KeyedStore.createInMemory(memory, seed);
       value = store.createValueState("value", Codecs.STRING);
       row = store.createRowState("row", Field.class);
       list = store.createListState("list", Codecs.STRING);
       map = store.createMapState("map", Codecs.LONG, Codecs.STRING);
-      store.setFormatLevelSource(() -> formatLevel);
+
       store.open();
     }
 
@@ -84,106 +80,23 @@ class KeyedStoreTest {
       store.selectKey(encoded, 0, encoded.length);
     }
 
+    Bytes flush() {
+      store.getLog().beginSnapshot();
+      return writeSection();
+    }
+
+    /** Excludes the runs, which only a store without a log keeps in memory. */
+    long getCachedBytes() {
+      return store.getUsedBytes() - store.getLog().getStatistics().heapBytes();
+    }
+
+    long getLookupCount() {
+      return store.getLog().getRuns().getStatistics().lookupCount();
+    }
+
     Bytes writeSection() {
-      return Bytes.concatenate(store.writeSection().parts());
+      return Bytes.concatenate(store.getLog().writeSection().parts());
     }
-  }
-
-  @Property(tries = 150)
-  void aRestoreFromTheLastCompletePassMatchesTheModel(@ForAll long seed) {
-    Random random = new Random(seed);
-    int keyCount = random.nextBoolean() ? 3 : 60;
-    Map<String, Model> models = new TreeMap<>();
-    List<Bytes> log = new ArrayList<>();
-    States states = new States(seed);
-    int passStart = -1;
-    int finalizeIndex = random.nextInt(-60, 120);
-    for (int checkpoint = 0; checkpoint < 60; checkpoint++) {
-      int formatLevel = checkpoint < finalizeIndex ? FormatLevel.V2 : FormatLevel.V3;
-      states.formatLevel = formatLevel;
-      for (int remaining = random.nextInt(10); remaining > 0; remaining--) {
-        invokeRandomly(states, models, "k".repeat(random.nextInt(keyCount)), random);
-      }
-      if (passStart < 0 && random.nextInt(4) == 0) {
-        passStart = log.size();
-        states.store.beginSnapshot();
-      }
-      log.add(states.writeSection());
-      if (passStart >= 0 && states.store.isSnapshotComplete()) {
-        log.subList(0, passStart).clear();
-        passStart = -1;
-      }
-      if (random.nextInt(15) == 0 || checkpoint == 59) {
-        assertMatches(states, models);
-        states = new States(random.nextLong());
-        states.formatLevel = formatLevel;
-        log.forEach(states.store::restoreSection);
-        states.store.finishReplay();
-        passStart = -1;
-        assertMatches(states, models);
-      }
-    }
-    assertClearingFreesEverything(states, models.keySet());
-  }
-
-  @Test
-  void aListStaysInMemoryUntilAQuarterOfTheLimitIsUsed() {
-    States states = new States(1);
-    states.selectKey("key");
-
-    IntStream.range(0, 250).forEach(index -> states.list.add("x".repeat(100)));
-
-    assertThat(states.disk.getUsedBytes()).isZero();
-  }
-
-  @Test
-  void aLongListStaysOnDiskAndIsSnapshottedInSlices() {
-    States states = new States(1);
-    states.selectKey("key");
-    IntStream.range(0, 50_000).forEach(index -> states.list.add("x".repeat(100) + index));
-    states.writeSection();
-    assertThat(states.disk.getUsedBytes()).isGreaterThan(5_000_000);
-    assertThat(states.store.getUsedBytes()).isLessThan(500_000);
-
-    States restored = new States(3);
-    states.store.beginSnapshot();
-    while (!states.store.isSnapshotComplete()) {
-      Bytes section = states.writeSection();
-      assertThat(section.length()).isLessThan(5_000);
-      restored.store.restoreSection(section);
-    }
-    assertThat(restored.store.getUsedBytes()).isLessThan(500_000);
-    assertThat(restored.store.getListSizes()).containsEntry("list", 50_000L);
-  }
-
-  @Test
-  void aLargeMapIsSnapshottedInSlicesWhileItChanges() {
-    States states = new States(1);
-    Model model = new Model();
-    states.selectKey("key");
-    for (long mapKey = 0; mapKey < 5000; mapKey++) {
-      model.map().put(mapKey, "x".repeat(100));
-    }
-    model.map().forEach(states.map::put);
-    states.writeSection();
-
-    States restored = new States(3);
-    Random random = new Random(0);
-    states.store.beginSnapshot();
-    while (!states.store.isSnapshotComplete()) {
-      long removedKey = random.nextInt(6000);
-      long changedKey = random.nextInt(6000);
-      states.selectKey("key");
-      states.map.remove(removedKey);
-      model.map().remove(removedKey);
-      states.map.put(changedKey, "changed");
-      model.map().put(changedKey, "changed");
-      Bytes section = states.writeSection();
-      assertThat(section.length()).isLessThan(5_000);
-      restored.store.restoreSection(section);
-    }
-
-    assertMatches(restored, Map.of("key", model));
   }
 
   @Property(tries = 100)
@@ -206,15 +119,16 @@ class KeyedStoreTest {
           model = changed;
         }
       }
-      if (states.store.isSnapshotComplete()) {
+      if (states.store.getLog().isSnapshotComplete()) {
         log.subList(0, passStart).clear();
         passStart = log.size();
-        states.store.beginSnapshot();
+        states.store.getLog().beginSnapshot();
       }
-      states.formatLevel = random.nextBoolean() ? FormatLevel.V2 : FormatLevel.V3;
+
       log.add(states.writeSection());
       States restored = new States(random.nextLong());
-      log.forEach(restored.store::restoreSection);
+      log.forEach(restored.store.getLog()::restoreSection);
+      restored.store.getLog().finishReplay();
       assertMatches(restored, Map.of("key", model));
       assertThat(states.store.getMapSize("map")).isEqualTo(model.map().size());
     }
@@ -236,115 +150,134 @@ class KeyedStoreTest {
     states.store.commitTransaction();
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(1 << 20);
-    assertThat(states.writeSection().length()).isLessThan(100);
+    assertThat(states.writeSection().length()).isLessThan(150);
   }
 
   @Test
-  void valuesAndMapsBeyondTheLimitStayOnDiskAlsoInARestore() {
-    States states = new States(1);
-    States restored = new States(3);
-    Map<String, Model> models = new TreeMap<>();
-    for (long index = 0; index < 3000; index++) {
-      String key = "key-" + (index % 2 == 0 ? 0 : index % 400);
-      String text = index + "x".repeat(1000);
-      Model model = models.computeIfAbsent(key, unused -> new Model());
-      states.selectKey(key);
-      states.value.set(text);
-      states.map.put(index, text);
-      model.value().clear();
-      model.value().add(text);
-      model.map().put(index, text);
-      restored.store.restoreSection(states.writeSection());
-      assertThat(states.memory.isExhausted() || restored.memory.isExhausted()).isFalse();
-    }
-    assertMatches(states, models);
-    assertMatches(restored, models);
-
-    states.selectKey("key-0");
-    Map<Long, String> scanned = new TreeMap<>();
-    states.map.forEach(
-        (mapKey, text) -> {
-          scanned.put(mapKey, text);
-          states.map.remove(2998 - mapKey);
-          states.list.add(text);
-        });
-    assertThat(scanned).isEqualTo(models.get("key-0").map());
-    assertClearingFreesEverything(states, models.keySet());
-    assertThat(states.disk.getUsedBytes()).isZero();
-  }
-
-  @Test
-  void valuesAndMapsSpillOnlyAfterTheUpgradeIsFinalized() {
-    States states = new States(1);
-    states.formatLevel = FormatLevel.V2;
-    for (long index = 0; index < 200; index++) {
+  void aRestoreAppliesItsTailWithoutALookupForEachKey() {
+    States states = new States(1, 1 << 20);
+    setValues(states, 0, 20_000);
+    List<Bytes> log = new ArrayList<>(List.of(states.flush()));
+    for (int index = 0; index < 500; index++) {
       states.selectKey("key-" + index);
-      states.value.set("x".repeat(1000));
-      states.map.put(index, "x".repeat(1000));
+      states.row.set(Field.FIRST, 7);
+    }
+    log.add(states.writeSection());
+
+    States restored = new States(2, 1 << 20);
+    log.forEach(restored.store.getLog()::restoreSection);
+    restored.store.getLog().finishReplay();
+
+    assertThat(restored.getLookupCount()).as("the shared key").isOne();
+    assertThat(restored.store.getKeyCount()).isEqualTo(20_000);
+    restored.selectKey("key-499");
+    assertThat(restored.value.get()).isEqualTo("value-499");
+    assertThat(restored.row.get(Field.FIRST)).isEqualTo(7);
+  }
+
+  @Test
+  void smallStateIsLoadedAtOnceAndThenCostsNoLookup() {
+    States states = new States(1, 1 << 30);
+    setValues(states, 0, 200);
+    States restored = new States(2, 1 << 30);
+    restored.store.getLog().restoreSection(states.flush());
+    restored.store.getLog().finishReplay();
+    long lookupCount = restored.getLookupCount();
+
+    assertThat(restored.store.getLog().hasChanges()).isFalse();
+    setValues(restored, 0, 400);
+    assertThat(restored.getLookupCount()).isEqualTo(lookupCount);
+  }
+
+  @Test
+  void recentlyUsedKeysSurviveEviction() {
+    States states = new States(1, 4 << 20);
+    setValues(states, 0, 40_000);
+    states.flush();
+    long missCount = 0;
+    for (int round = 0; round < 300; round++) {
+      long startCount = states.store.cache.getMissCount();
+      for (int index = 0; index < 100; index++) {
+        states.selectKey("key-" + index);
+      }
+      missCount += states.store.cache.getMissCount() - startCount;
+      for (int index = 0; index < 130; index++) {
+        states.selectKey("key-" + (100 + 130 * round + index));
+      }
       states.writeSection();
     }
-    assertThat(states.disk.getUsedBytes()).isZero();
-    assertThat(states.memory.isExhausted()).isTrue();
-    assertThat(states.store.hasChanges()).isFalse();
-
-    states.formatLevel = FormatLevel.V3;
-
-    assertThat(states.store.hasChanges()).isTrue();
-    states.writeSection();
-    assertThat(states.memory.isExhausted()).isFalse();
-    assertThat(states.store.hasChanges()).isFalse();
+    assertThat(states.store.cache.getEvictionCount()).isGreaterThan(20_000);
+    assertThat(missCount).isLessThanOrEqualTo(100);
   }
 
   @Test
-  void shortListsOfManyKeysSpill() {
-    States states = new States(1, 400_000);
-    Map<String, Model> models = new TreeMap<>();
-    for (int index = 0; index < 20 * 600; index++) {
-      String key = "key-" + index % 600;
-      String text = index + "x".repeat(170);
-      states.selectKey(key);
-      states.list.add(text);
-      models.computeIfAbsent(key, unused -> new Model()).list().add(text);
-      if (index % 20 == 0) {
-        states.writeSection();
-        assertThat(states.memory.isExhausted()).isFalse();
-      }
-    }
-    assertMatches(states, models);
-  }
-
-  @Test
-  void anIdleStoreSpillsForItsNeighbor() {
-    States idle = new States(1, 1_000_000);
-    SpillPolicy policy = idle.store.getSpillPolicy();
-    policy.setRequestListener(policy::spillIfUnchanged);
-    for (int index = 0; index < 250; index++) {
-      idle.selectKey("key-" + index);
-      idle.value.set("x".repeat(4000));
-    }
-    idle.writeSection();
-
+  void theLargestStoreEvictsKeysForItsNeighbor() {
+    States idle = new States(1, 3 << 20);
+    setValues(idle, 0, 20_000);
+    idle.flush();
+    long startBytes = idle.getCachedBytes();
     States active = new States(2, idle.memory);
-    for (int index = 0; index < 1000; index++) {
-      active.selectKey("key-" + index);
-      active.list.add("x".repeat(3000));
+    for (int index = 0; index < 6000; index += 100) {
+      setValues(active, index, index + 100);
       active.writeSection();
+      idle.store.getLog().limitMemory();
       assertThat(idle.memory.isExhausted()).isFalse();
     }
-    assertThat(idle.store.getUsedBytes()).isLessThan(800_000);
+    assertThat(idle.getCachedBytes()).isLessThan(startBytes);
+    assertThat(active.store.cache.getEvictionCount()).isZero();
   }
 
   @Test
-  void restoringASpilledMapReusesItsDiskBlocks() {
-    States states = new States(1);
-    States restored = new States(2);
-    for (int section = 0; section < 2; section++) {
-      states.selectKey("key");
-      LongStream.range(0, 5000).forEach(mapKey -> states.map.put(mapKey, "0123456789"));
-      restored.store.restoreSection(states.writeSection());
+  void deletingMostKeysRequestsAFlushThatShrinksTheTable() {
+    States states = new States(1, 1 << 30);
+    setValues(states, 0, 10_000);
+    states.flush();
+    for (int index = 0; index < 9900; index++) {
+      states.selectKey("key-" + index);
+      states.value.clear();
     }
+    states.writeSection();
+    assertThat(states.store.getLog().isSnapshotNeeded()).isTrue();
 
-    assertThat(restored.disk.getUsedBytes()).isBetween(1L, 300_000L);
+    states.flush();
+
+    assertThat(states.store.getTable().getSlotLimit()).isLessThan(200);
+    states.selectKey("key-9999");
+    assertThat(states.value.get()).isEqualTo("value-9999");
+  }
+
+  @Test
+  void anOrderedMapReadsNothingForAppendsAndExpiry() {
+    KeyedStore store = KeyedStore.createInMemory(new StateMemory(1), 1);
+    OrderedMapState<Long, Boolean> ids =
+        store.createOrderedMapState("ids", Codecs.LONG, Codecs.BOOLEAN);
+    store.open();
+    for (long time = 0; time < 5000; time++) {
+      store.selectKey(new byte[1], 0, 1);
+      long lookupCount = store.getLog().getRuns().getStatistics().lookupCount();
+      assertThat(ids.get(time, -time)).isNull();
+      ids.put(time, -time, true);
+      ids.removeBefore(time - 1000);
+      assertThat(store.getLog().getRuns().getStatistics().lookupCount()).isEqualTo(lookupCount);
+      if (time % 500 == 499) {
+        store.getLog().beginSnapshot();
+        store.getLog().writeSection();
+      }
+    }
+    assertThat(store.getTable().getKeyCount()).isZero();
+    store.selectKey(new byte[1], 0, 1);
+    assertThat(ids.get(3999, -3999L)).isTrue();
+    assertThat(ids.get(3998, -3998L)).isNull();
+  }
+
+  @Test
+  void rowsCountAsUncommittedChangesOnANodeWithMuchState() {
+    States states = new States(1, 1 << 20);
+    setValues(states, 0, 30_000);
+    states.store.getLog().writeSection().onDurable().run();
+    assertThat(states.store.hasManyChanges()).isFalse();
+    IntStream.range(0, 30_000).forEach(index -> states.selectKey("key-" + index));
+    assertThat(states.store.hasManyChanges()).isTrue();
   }
 
   @Test
@@ -372,10 +305,10 @@ class KeyedStoreTest {
     source.value.set(stored);
     source.map.put(1L, stored);
     Bytes section = source.writeSection();
-    // The first store spills the restored cells; the second keeps them in memory.
+    // The first store evicts the restored key; the second keeps it in memory.
     for (States states : List.of(new States(3), new States(3, 16 << 20))) {
-      states.store.restoreSection(section);
-      states.store.finishReplay();
+      states.store.getLog().restoreSection(section);
+      states.store.getLog().finishReplay();
       states.selectKey("key");
       String replacement = "y".repeat(stored.length());
 
@@ -424,8 +357,9 @@ class KeyedStoreTest {
     for (int partition = 0; partition < 3; partition++) {
       KeyedStore target = new States(1).store;
       int owned = partition;
-      target.importSection(section, hash -> Partitioner.selectPartition(hash, 3) == owned);
-      keyCounts.add(target.getKeyCount());
+      target.getLog().importSection(section, hash -> Partitioner.selectPartition(hash, 3) == owned);
+      target.getLog().finishImport().join();
+      keyCounts.add((int) target.getKeyCount());
       assertThat(target.getListSizes()).containsEntry("list", (long) target.getKeyCount());
     }
     assertThat(keyCounts).doesNotContain(0);
@@ -436,7 +370,7 @@ class KeyedStoreTest {
   void anImportSkipsTheStatesOfOtherStages(@ForAll long seed) {
     Random random = new Random(seed);
     States source = new States(seed);
-    KeyedStore target = new KeyedStore(source.memory, new SpillFile(source.disk, "target"), 0);
+    KeyedStore target = KeyedStore.createInMemory(source.memory, 0);
     target.createRowState("other", Field.class);
     target.open();
     for (StateSpec.Kind kind : StateSpec.Kind.values()) {
@@ -447,30 +381,20 @@ class KeyedStoreTest {
     Map<String, Model> models = new TreeMap<>();
     for (int checkpoint = 0; checkpoint < 20; checkpoint++) {
       invokeRandomly(source, models, "key-" + random.nextInt(3), random);
-      target.importSection(source.writeSection(), hash -> true);
+      target.getLog().importSection(source.writeSection(), hash -> true);
     }
-    target.finishReplay();
+    target.getLog().finishImport().join();
+    target.getLog().finishReplay();
 
     assertThat(target.getKeyCount()).isZero();
     assertThat(target.getUsedBytes()).isZero();
   }
 
-  @Test
-  void anImportSkipsAnotherPartitionsListThatSpansSnapshotSlices() {
-    States source = new States(1);
-    source.selectKey("key");
-    IntStream.range(0, 100).forEach(index -> source.list.add("x".repeat(100)));
-    source.writeSection();
-    KeyedStore owner = new States(1).store;
-    KeyedStore other = new States(1).store;
-    source.store.beginSnapshot();
-    while (!source.store.isSnapshotComplete()) {
-      Bytes section = source.writeSection();
-      owner.importSection(section, hash -> true);
-      other.importSection(section, hash -> false);
+  private static void setValues(States states, int fromIndex, int toIndex) {
+    for (int index = fromIndex; index < toIndex; index++) {
+      states.selectKey("key-" + index);
+      states.value.set("value-" + index);
     }
-    assertThat(owner.getListSizes()).containsEntry("list", 100L);
-    assertThat(other.getKeyCount()).isZero();
   }
 
   private static void invokeRandomly(
@@ -570,8 +494,8 @@ class KeyedStoreTest {
       states.list.clear();
       states.map.clear();
     }
-    states.writeSection();
+    states.flush();
     assertThat(states.store.getKeyCount()).isZero();
-    assertThat(states.memory.getUsedBytes()).isZero();
+    assertThat(states.getCachedBytes()).isZero();
   }
 }

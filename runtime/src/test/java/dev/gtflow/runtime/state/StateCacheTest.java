@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.state.MapState;
-import dev.gtflow.simulator.Simulator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +23,7 @@ class StateCacheTest {
           "a map key above 15 bytes",
           "a map key above 15 bytes too");
 
-  private final KeyedStore store =
-      new KeyedStore(
-          new StateMemory(1 << 30), new SpillFile(new Simulator(0).createDisk(), "spill"), 1);
+  private final KeyedStore store = KeyedStore.createInMemory(new StateMemory(1 << 30), 1);
   private final MapState<String, Entry> map =
       store.createMapState("map", Codecs.STRING, Codecs.ofRecord(Entry.class));
   private String currentKey = "";
@@ -34,7 +31,7 @@ class StateCacheTest {
   StateCacheTest() {
     store.open();
     store.setStringKeySource(() -> currentKey);
-    store.finishReplay();
+    store.getLog().finishReplay();
   }
 
   @Test
@@ -64,7 +61,7 @@ class StateCacheTest {
       }
       checkRepeatedReads(mapKey, expected.get(List.of(currentKey, mapKey)));
       if (random.nextInt(10) == 0) {
-        store.writeSection();
+        store.getLog().writeSection();
       }
     }
   }

@@ -10,7 +10,6 @@ import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.simulator.Simulator;
 import java.time.DayOfWeek;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -51,19 +50,14 @@ class StateLayoutTest {
     final ListState<String> list;
 
     States(long seed, Codec<Value> codec, List<Bytes> log) {
-      store =
-          new KeyedStore(
-              new StateMemory(1 << 30),
-              new SpillFile(new Simulator(0).createDisk(), "spill"),
-              seed,
-              300);
+      store = KeyedStore.createInMemory(new StateMemory(1 << 30), seed);
       value = store.createValueState("value", codec);
       map = store.createMapState("map", Codecs.INT, Codecs.STRING);
       list = store.createListState("list", Codecs.STRING);
       store.open();
       store.setStringKeySource(() -> seed % 2 == 0 ? KEY : null);
-      log.forEach(store::restoreSection);
-      store.finishReplay();
+      log.forEach(store.getLog()::restoreSection);
+      store.getLog().finishReplay();
       selectKey();
     }
 
@@ -72,7 +66,7 @@ class StateLayoutTest {
     }
 
     Bytes writeSection() {
-      Bytes section = Bytes.concatenate(store.writeSection().parts());
+      Bytes section = Bytes.concatenate(store.getLog().writeSection().parts());
       selectKey();
       return section;
     }
@@ -165,10 +159,10 @@ class StateLayoutTest {
           }
         }
       }
-      if (states.store.isSnapshotComplete()) {
+      if (states.store.getLog().isSnapshotComplete()) {
         log.subList(0, passStart).clear();
         passStart = log.size();
-        states.store.beginSnapshot();
+        states.store.getLog().beginSnapshot();
       }
       log.add(states.writeSection());
       if (random.nextInt(8) == 0) {
@@ -204,9 +198,7 @@ class StateLayoutTest {
   @Test
   void aSmallRecordTakesNoMoreMemoryThanItsEncodedFormDid() {
     record Totals(String user, String product, long count, long cents) {}
-    KeyedStore store =
-        new KeyedStore(
-            new StateMemory(1 << 30), new SpillFile(new Simulator(0).createDisk(), "spill"), 1);
+    KeyedStore store = KeyedStore.createInMemory(new StateMemory(1 << 30), 1);
     ValueState<Totals> totals = store.createValueState("totals", Codecs.ofRecord(Totals.class));
     store.open();
     store.selectKey(new byte[9], 0, 9);

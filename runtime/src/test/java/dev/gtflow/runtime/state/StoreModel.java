@@ -10,12 +10,14 @@ import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /** Applies random operations to every kind of state and to plain collections, and compares them. */
@@ -98,7 +100,7 @@ final class StoreModel {
       return;
     }
     int keyNumber = random.nextInt(1 + random.nextInt(keyCount));
-    String key = "k".repeat(keyNumber % 20) + keyNumber;
+    String key = createKey(keyNumber);
     Expected expected = expectedByKey.computeIfAbsent(key, unused -> new Expected());
     states.selectKey(key);
     int outcome = random.nextInt(4);
@@ -136,6 +138,43 @@ final class StoreModel {
             afterKey.run();
           }
         });
+  }
+
+  /** Takes the expected state from a store, and returns a checksum of it. */
+  long readExpectedState(States states) {
+    CRC32 checksum = new CRC32();
+    for (int keyNumber = 0; keyNumber < keyCount; keyNumber++) {
+      Expected expected = new Expected();
+      expectedByKey.put(createKey(keyNumber), expected);
+      states.selectKey(createKey(keyNumber));
+      expected.rowCount = states.row.get(Field.COUNT);
+      expected.value = states.value.get();
+      expected.deadline = states.timer.isSet() ? states.timer.getTimeMillis() : NO_DEADLINE;
+      expected.idleDeadline =
+          states.idleTimer.isSet() ? states.idleTimer.getTimeMillis() : NO_DEADLINE;
+      states.list.forEach(expected.list::add);
+      states.map.forEach(expected.map::put);
+      states.orderedMap.forEachInRange(
+          Long.MIN_VALUE,
+          Long.MAX_VALUE,
+          entry ->
+              expected
+                  .orderedMap
+                  .computeIfAbsent(entry.position(), unused -> new HashMap<>())
+                  .put(entry.id(), entry.value()));
+      List<Object> parts =
+          Arrays.asList(
+              expected.rowCount,
+              expected.value,
+              expected.deadline,
+              expected.idleDeadline,
+              expected.list,
+              new TreeMap<>(expected.map),
+              expected.orderedMap.hashCode());
+      checksum.update(Codecs.STRING.encode(parts.toString()));
+    }
+    expectedCount = states.count.getTotal();
+    return checksum.getValue() + expectedCount;
   }
 
   /** Returns the keys that have state, apart from the task's count. */
@@ -334,6 +373,10 @@ final class StoreModel {
     expected.list.clear();
     expected.map.clear();
     expected.orderedMap.clear();
+  }
+
+  private static String createKey(int keyNumber) {
+    return "k".repeat(keyNumber % 20) + keyNumber;
   }
 
   private int drawOperationCount() {

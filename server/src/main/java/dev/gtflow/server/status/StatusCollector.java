@@ -11,8 +11,6 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.ServerAddress;
 import dev.gtflow.protocol.rpc.Messenger;
-import dev.gtflow.protocol.wire.FormatLevel;
-import dev.gtflow.protocol.wire.Since;
 import dev.gtflow.runtime.monitor.TaskStatus;
 import dev.gtflow.runtime.node.NodeServices;
 import java.util.Collection;
@@ -64,9 +62,7 @@ public final class StatusCollector {
       boolean hasImpairedWrites,
       Optional<String> problem,
       DiskUsage disk,
-      List<String> unreachableNodeIds,
-      @Since(FormatLevel.V3) long spilledStateBytes,
-      @Since(FormatLevel.V3) long spilledKeyCount) {}
+      List<String> unreachableNodeIds) {}
 
   private final ClusterView cluster;
   private final FailureReporter failureReporter;

@@ -70,11 +70,11 @@ final class ToleranceCalculator {
           "fault tolerance is %d instead of %d until all machines are up and repair is complete"
               .formatted(present, configured));
     }
-    StateCapacity capacity = new StateCapacity(control.getClusterView(), reports);
+    StateCapacity capacity = new StateCapacity(control.getClusterView());
     int stateTolerance = capacity.countToleratedFailures(machineTolerance);
     if (stateTolerance < machineTolerance) {
       warnings.accept(
-          "fault tolerance is %d instead of %d, because the other nodes could not hold or restore the keyed state; add nodes, or raise the heap size or the disk space for spilled state"
+          "fault tolerance is %d instead of %d, because the other nodes could not hold or restore the keyed state; add nodes, or raise the heap size"
               .formatted(stateTolerance, configured));
     }
     capacity.listWarnings().forEach(warnings);

@@ -88,9 +88,7 @@ class HotStandbyTest {
           () ->
               control.getClusterView().getLocalAssignments().stream()
                   .filter(owner -> owner.task().groupId() <= 1)
-                  .map(
-                      owner ->
-                          new TaskLoad(owner.task(), owner.epoch(), 0, 0, 0, 0, 1500L << 20, 0))
+                  .map(owner -> new TaskLoad(owner.task(), owner.epoch(), 0, 0, 0, 0, 1500L << 20))
                   .toList());
     }
     cluster.awaitResult(cluster.deployJob(Map.of()));

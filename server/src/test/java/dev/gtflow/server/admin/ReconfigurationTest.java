@@ -18,7 +18,6 @@ import dev.gtflow.protocol.admin.TaskSummary;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.runtime.spec.TaskSettings;
-import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -108,16 +107,10 @@ class ReconfigurationTest {
   }
 
   @Test
-  void repartitioningIntoATaskThatDoesNotFitRollsBack() {
+  void repartitionsIntoATaskWhoseStateExceedsTheMemory() {
     deployAndSend(Map.of("stateBytes", "400000"));
     readCharges(LINE_COUNT);
-    // The journals have room, but state cannot spill.
-    for (String nodeId : List.of("a", "b", "c")) {
-      ((SimulatedDisk) cluster.getProcess(nodeId).getDisk()).setCapacityBytes(250 << 20);
-    }
-
-    assertThatThrownBy(() -> cluster.awaitResult(repartitionJob(1)))
-        .hasMessageContaining("does not fit");
+    cluster.awaitResult(repartitionJob(1));
 
     sendLines(LINE_COUNT);
     readCharges(2 * LINE_COUNT);

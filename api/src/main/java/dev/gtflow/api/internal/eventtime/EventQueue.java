@@ -18,9 +18,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Each key's events, sorted by time and then by encoding. They wait in two lists, which spill to
- * disk: one for those that arrive in order, and one that is sorted when its earliest event is
- * needed. What one step cannot sort goes to {@link SortedRuns}, which spill too.
+ * Each key's events, sorted by time and then by encoding. They wait in two lists, which may exceed
+ * memory: one for those that arrive in order, and one that is sorted when its earliest event is
+ * needed. What one step cannot sort goes to {@link SortedRuns}, which may too.
  */
 final class EventQueue<T> {
   private enum Field {

@@ -1,0 +1,54 @@
+package dev.gtflow.runtime.state;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * The numbers by which runs name columns. They never change and are never reused, whereas an
+ * upgrade may reorder a store's columns. Number 0 is the head.
+ */
+final class ColumnIds {
+  static final int HEAD = 0;
+
+  private static final String REMOVED_PREFIX = "#removed-";
+
+  private final List<String> names = new ArrayList<>();
+  private final Map<String, Integer> idsByName = new HashMap<>();
+
+  ColumnIds(List<String> storedNames) {
+    storedNames.forEach(this::getId);
+  }
+
+  List<String> getNames() {
+    return names;
+  }
+
+  String getName(int id) {
+    return names.get(id - 1);
+  }
+
+  int getId(String name) {
+    return idsByName.computeIfAbsent(
+        name,
+        added -> {
+          names.add(added);
+          return names.size();
+        });
+  }
+
+  /**
+   * Renames the columns that an upgrade has removed. Unloaded keys still hold their content, which
+   * must not return if a later upgrade adds the same name. The suffix gives the kind, so it stays.
+   */
+  static List<String> retireNames(List<String> names, Predicate<String> isRemoved) {
+    List<String> result = new ArrayList<>();
+    for (String name : names) {
+      boolean isRenamed = !name.startsWith(REMOVED_PREFIX) && isRemoved.test(name);
+      result.add(isRenamed ? REMOVED_PREFIX + result.size() + "/" + name : name);
+    }
+    return result;
+  }
+}

@@ -1,0 +1,67 @@
+package dev.gtflow.runtime.state;
+
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Decoder;
+import dev.gtflow.api.codec.Text;
+
+/**
+ * Reads the map and list updates of sections below version 4, where one column held collections of
+ * any size. Later sections continue such a log, so the choice between the small and the large
+ * column must depend on the log alone.
+ */
+final class EarlierUpdates {
+  private EarlierUpdates() {}
+
+  /** Applies an update to the selected key, or returns false if it needs no conversion. */
+  static boolean tryReadUpdate(Column column, Decoder decoder) {
+    if (column instanceof MapColumn<?, ?> map) {
+      for (int remaining = decoder.readLength(); remaining > 0; remaining--) {
+        map.replayEntry(Codecs.TEXT.read(decoder), CellColumn.readOptionalBytes(decoder));
+      }
+    } else if (column instanceof ListColumn<?> list) {
+      readListUpdate(list.getLargeLists(), decoder);
+    }
+    return column instanceof MapColumn || column instanceof ListColumn;
+  }
+
+  /** Removes the entries of the selected key's map, if that is large. */
+  static void clearLargeMap(Column column) {
+    if (column instanceof MapColumn<?, ?> map) {
+      map.getLargeMaps().clear();
+    }
+  }
+
+  /**
+   * An update has the head index, the appended elements, and a slice of older ones. Slices go from
+   * newest to oldest, and need their indexes, so even a short list becomes a large one.
+   */
+  private static void readListUpdate(CollectionColumn lists, Decoder decoder) {
+    long newHeadIndex = decoder.readUnsigned();
+    long endIndex = decoder.readUnsigned();
+    long headIndex = lists.getHeadIndex();
+    if (endIndex != headIndex + lists.getSize()) {
+      lists.clear();
+      headIndex = endIndex;
+    } else if (newHeadIndex > headIndex) {
+      headIndex = newHeadIndex;
+      lists.removeRange(Long.MIN_VALUE, headIndex - 1);
+    }
+    for (long remaining = decoder.readUnsigned(); remaining > 0; remaining--) {
+      lists.putElement(endIndex++, Codecs.TEXT.read(decoder));
+    }
+    long sliceIndex = decoder.readUnsigned();
+    long sliceEndIndex = sliceIndex + decoder.readUnsigned();
+    if (sliceEndIndex > sliceIndex && sliceEndIndex < headIndex) {
+      throw new IllegalStateException(
+          "a list snapshot ends at " + sliceEndIndex + ", before index " + headIndex);
+    }
+    for (long index = sliceIndex; index < sliceEndIndex; index++) {
+      Text element = Codecs.TEXT.read(decoder);
+      if (index < headIndex) {
+        lists.putElement(index, element);
+      }
+    }
+    headIndex = sliceEndIndex > sliceIndex ? Math.min(headIndex, sliceIndex) : headIndex;
+    lists.setBounds(headIndex, endIndex - headIndex);
+  }
+}

@@ -1,0 +1,77 @@
+package dev.gtflow.runtime.state;
+
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.runtime.run.RunContext;
+import java.util.concurrent.TimeUnit;
+
+/** Decides when a store needs a flush before the size of its checkpoint log demands one. */
+final class FlushSchedule {
+  /** A flush is due when at least this many keys, and half of those in memory, are deleted. */
+  private static final int MIN_DELETED_KEY_COUNT = 1024;
+
+  /**
+   * A flush is due when this many keys are dirty and have entered memory since the last one. Such
+   * keys are rarely updated again, so waiting would only lengthen the flush and the replay.
+   */
+  private static final int MAX_INSERTED_KEY_COUNT = 1 << 17;
+
+  /** A few bytes of changes may delete large runs, whose space only a flush can free. */
+  private static final long MAX_UNFLUSHED_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  /** A large tail is flushed after this time without a section, which then delays nothing. */
+  private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final KeyedStore store;
+  private final RunContext context;
+  private boolean isDue;
+  private long unflushedBytes;
+  private long flushedInsertionCount;
+  private Cancellable idleTimer = Cancellable.NONE;
+  private Cancellable ageTimer = Cancellable.NONE;
+
+  FlushSchedule(KeyedStore store, RunContext context) {
+    this.store = store;
+    this.context = context;
+  }
+
+  boolean isDue() {
+    return isDue;
+  }
+
+  void requestFlush() {
+    isDue = true;
+  }
+
+  /** Follows a section or a replay, which has added {@code byteCount} to the tail. */
+  void recordChanges(long byteCount) {
+    KeyTable table = store.getTable();
+    KeyCache cache = store.cache;
+    unflushedBytes += byteCount;
+    isDue |=
+        cache.getDeletedKeyCount() > Math.max(MIN_DELETED_KEY_COUNT, table.getKeyCount() / 2)
+            || (table.getInsertionCount() - flushedInsertionCount > MAX_INSERTED_KEY_COUNT
+                && cache.getDirtySlots().cardinality() > MAX_INSERTED_KEY_COUNT);
+    idleTimer.cancel();
+    if (unflushedBytes > context.settings().inlineBytes()) {
+      idleTimer = context.loop().schedule(IDLE_NANOS, this::requestFlush);
+    }
+    if (ageTimer.equals(Cancellable.NONE)
+        && !cache.getDirtySlots().isEmpty()
+        && cache.getStoredKeys().runs().hasStoredRuns()) {
+      ageTimer = context.loop().schedule(MAX_UNFLUSHED_NANOS, this::requestFlush);
+    }
+  }
+
+  void recordFlush() {
+    cancelTimers();
+    isDue = false;
+    unflushedBytes = 0;
+    flushedInsertionCount = store.getTable().getInsertionCount();
+  }
+
+  void cancelTimers() {
+    idleTimer.cancel();
+    ageTimer.cancel();
+    ageTimer = Cancellable.NONE;
+  }
+}

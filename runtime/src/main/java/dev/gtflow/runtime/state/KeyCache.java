@@ -1,0 +1,325 @@
+package dev.gtflow.runtime.state;
+
+import static dev.gtflow.runtime.state.StateSection.toText;
+
+import dev.gtflow.api.codec.Decoder;
+import dev.gtflow.api.codec.Text;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.run.read.Lookup;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a store's {@link KeyTable} a cache of its runs. A key is loaded as a whole, apart from the
+ * entries of its large collections. It is <em>dirty</em> from its first change until the next
+ * flush, and stays in memory meanwhile, also if it is deleted.
+ */
+final class KeyCache {
+  /** Counts a loaded key toward the next checkpoint, before which it cannot be evicted. */
+  private static final int LOAD_OVERHEAD_BYTES = 64;
+
+  private static final int FREED_KEY_FILTER_BITS = 1 << 25;
+
+  final List<TimerIndex> timerIndexes = new ArrayList<>();
+
+  /** The unfinished scans, each of which must learn of evictions. */
+  final List<KeyScan> scans = new ArrayList<>();
+
+  private final KeyedStore store;
+  private final ColumnSet columns;
+  private final Decoder decoder = new Decoder();
+  private final BitSet dirtySlots = new BitSet();
+
+  /** The slots whose key may have a head in the runs. */
+  private final SlotSet storedSlots = new SlotSet();
+
+  /** The dirty slots whose key has no state. */
+  private final SlotSet deletedSlots = new SlotSet();
+
+  /** The slots of keys that a batch's lookup has not found, until they are first used. */
+  private final SlotSet newSlots = new SlotSet();
+
+  /** The slots that are dirty only because their timers' entries were consumed. */
+  private final SlotSet unchangedSlots = new SlotSet();
+
+  private StoredKeys stored;
+  private int deletedKeyCount;
+  private long unloadedKeyCount;
+
+  /** Whether a key that is not in the table is certainly not in the runs either. */
+  private boolean isComplete = true;
+
+  /** Whether a replay inserts keys without loading them, since its updates hold whole heads. */
+  private boolean isBlind;
+
+  /** A filter of the keys that a blind replay has freed, whose later updates may be partial. */
+  private BitSet freedKeyHashes = new BitSet();
+
+  private long evictionCount;
+  private volatile long missCount;
+
+  KeyCache(KeyedStore store, ColumnSet columns, StoredKeys stored) {
+    this.store = store;
+    this.columns = columns;
+    this.stored = stored;
+  }
+
+  StoredKeys getStoredKeys() {
+    return stored;
+  }
+
+  /** Replaces the empty runs of a store without keys, and starts the blind replay of a tail. */
+  void beginRestore(StoredKeys restored) {
+    stored = restored;
+    isComplete = restored.runs().isEmpty();
+    timerIndexes.forEach(index -> index.restoreIndex(restored));
+    store.hasState(SharedColumn.KEY.getArray());
+    isBlind = true;
+  }
+
+  void finishRestore(long keyCount) {
+    isBlind = false;
+    freedKeyHashes = new BitSet();
+    unloadedKeyCount = Math.max(0, keyCount - (store.getTable().getKeyCount() - deletedKeyCount));
+  }
+
+  long getKeyCount() {
+    return store.getTable().getKeyCount() - deletedKeyCount + unloadedKeyCount;
+  }
+
+  int getDeletedKeyCount() {
+    return deletedKeyCount;
+  }
+
+  /** Returns the count of keys that were looked up in the runs. Any thread may call this. */
+  long getMissCount() {
+    return missCount;
+  }
+
+  long getEvictionCount() {
+    return evictionCount;
+  }
+
+  boolean isComplete() {
+    return isComplete;
+  }
+
+  /** Records that all stored keys have been loaded. */
+  void markComplete() {
+    isComplete = true;
+  }
+
+  BitSet getDirtySlots() {
+    return dirtySlots;
+  }
+
+  boolean isStored(int slot) {
+    return storedSlots.contains(slot);
+  }
+
+  /** Fills the slot of a key that was just inserted, and returns false if the runs lack it. */
+  boolean tryLoadKey(int slot, Text key) {
+    if (isComplete) {
+      return false;
+    } else if (isBlind && !freedKeyHashes.get(hashKey(key))) {
+      storedSlots.add(slot);
+      return false;
+    }
+    countMisses(1);
+    Bytes head = stored.findHead(key);
+    if (head != null) {
+      loadHead(slot, head);
+    }
+    return head != null;
+  }
+
+  /** Returns whether this is the first use of a key that {@link #loadKeys} has not found. */
+  boolean takeNewFlag(int slot) {
+    boolean isNew = newSlots.contains(slot);
+    newSlots.remove(slot);
+    return isNew;
+  }
+
+  /**
+   * Returns the slots of {@code keys}, and loads the missing ones with parallel reads. A key
+   * without state gets an empty slot, which the next section frees.
+   */
+  int[] loadKeys(List<Text> keys) {
+    int[] slots = new int[keys.size()];
+    List<Lookup> lookups = new ArrayList<>();
+    List<Integer> missingSlots = new ArrayList<>();
+    for (int index = 0; index < slots.length; index++) {
+      int result = store.insertKey(keys.get(index));
+      slots[index] = result < 0 ? ~result : result;
+      if (result < 0) {
+        missingSlots.add(~result);
+        if (!isComplete) {
+          lookups.add(stored.createHeadLookup(keys.get(index)));
+        }
+      }
+    }
+    if (!lookups.isEmpty()) {
+      countMisses(lookups.size());
+      stored.runs().lookUp(lookups);
+    }
+    for (int index = 0; index < missingSlots.size(); index++) {
+      int slot = missingSlots.get(index);
+      if (!lookups.isEmpty() && lookups.get(index).isFound()) {
+        loadHead(slot, lookups.get(index).getValue());
+      } else {
+        newSlots.add(slot);
+        store.getWriter().markSelected(slot);
+      }
+    }
+    return slots;
+  }
+
+  /** Returns the slot of a scanned key, or its complement if this has loaded it. */
+  int loadScannedKey(Bytes key, Bytes head) {
+    int result = store.insertKey(toText(key));
+    if (result < 0) {
+      readHead(~result, head);
+    }
+    return result;
+  }
+
+  /** Follows a change that a section holds, and precedes any {@link #releaseEmptySlot}. */
+  void markDirty(int slot) {
+    dirtySlots.set(slot);
+    unchangedSlots.remove(slot);
+    newSlots.remove(slot);
+    if (deletedSlots.contains(slot) && !columns.isEmpty(slot)) {
+      deletedSlots.remove(slot);
+      deletedKeyCount--;
+    }
+  }
+
+  /** Makes the next flush write the key's timers to their indexes again. */
+  void markUnindexed(int slot) {
+    if (!dirtySlots.get(slot)) {
+      dirtySlots.set(slot);
+      unchangedSlots.add(slot);
+    }
+  }
+
+  /** Returns whether a dirty key has no change in the log. */
+  boolean isUnchanged(int slot) {
+    return unchangedSlots.contains(slot);
+  }
+
+  /** Frees the slot of a key without state, unless the next flush must delete that key. */
+  void releaseEmptySlot(int slot) {
+    if (!storedSlots.contains(slot)) {
+      removeKey(slot);
+    } else if (!deletedSlots.contains(slot)) {
+      dirtySlots.set(slot);
+      deletedSlots.add(slot);
+      deletedKeyCount++;
+    }
+  }
+
+  /** Follows a flush of the slot. It frees a deleted key. */
+  void markFlushed(int slot) {
+    unchangedSlots.remove(slot);
+    if (columns.isEmpty(slot)) {
+      removeKey(slot);
+    } else {
+      storedSlots.add(slot);
+    }
+  }
+
+  /** Returns whether the runs hold the slot's key as it is, and nothing else needs it in memory. */
+  boolean canEvictKey(int slot) {
+    return !dirtySlots.get(slot)
+        && store.getTable().isOccupied(slot)
+        && !store.getWriter().isSelected(slot);
+  }
+
+  /** A pinned key holds state of the whole task, which is read without selecting it. */
+  boolean isPinned(int slot) {
+    for (UpdatedColumn column : columns.cellColumns) {
+      if (column.pinsKey(slot)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void evictKey(int slot) {
+    if (storedSlots.contains(slot)) {
+      isComplete = false;
+      evictionCount++;
+      unloadedKeyCount++;
+    }
+    for (UpdatedColumn column : columns.cellColumns) {
+      column.addToTotal(slot, 1);
+    }
+    removeKey(slot);
+  }
+
+  private void removeKey(int slot) {
+    if (isBlind && storedSlots.contains(slot)) {
+      freedKeyHashes.set(hashKey(store.getTable().getKey(slot)));
+    }
+    store.getReader().detachSlot(slot);
+    for (RowColumn<?> column : columns.rowColumns) {
+      column.discard(slot);
+    }
+    for (UpdatedColumn column : columns.cellColumns) {
+      column.discard(slot);
+    }
+    for (TimerIndex index : timerIndexes) {
+      index.updateSlot(slot);
+    }
+    for (KeyScan scan : scans) {
+      scan.markFreed(slot);
+    }
+    deletedKeyCount -= deletedSlots.contains(slot) ? 1 : 0;
+    deletedSlots.remove(slot);
+    storedSlots.remove(slot);
+    unchangedSlots.remove(slot);
+    newSlots.remove(slot);
+    if (dirtySlots.get(slot)) {
+      dirtySlots.clear(slot);
+    }
+    store.getWriter().markFreed(slot);
+    store.getTable().remove(slot);
+  }
+
+  private int hashKey(Text key) {
+    return store.hashBytes(key) & (FREED_KEY_FILTER_BITS - 1);
+  }
+
+  private void loadHead(int slot, Bytes head) {
+    readHead(slot, head);
+    store.countChangedBytes(LOAD_OVERHEAD_BYTES + head.length());
+  }
+
+  private void readHead(int slot, Bytes head) {
+    decoder.reset(head.array(), head.offset(), head.length());
+    while (decoder.getRemaining() > 0) {
+      String name = stored.ids().getName((int) decoder.readUnsigned());
+      @Nullable Column column = store.getReader().readStoredColumn(name, slot, decoder);
+      if (column != null) {
+        column.addToTotal(slot, -1);
+      }
+    }
+    for (TimerIndex index : timerIndexes) {
+      index.updateSlot(slot);
+    }
+    storedSlots.add(slot);
+    unloadedKeyCount = Math.max(0, unloadedKeyCount - 1);
+    store.getWriter().markLoaded(slot);
+    if (columns.isEmpty(slot)) {
+      // It had only columns that an upgrade has removed.
+      releaseEmptySlot(slot);
+    }
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the task's thread writes it.
+  private void countMisses(int count) {
+    missCount += count;
+  }
+}

@@ -1,0 +1,163 @@
+package dev.gtflow.runtime.state;
+
+import dev.gtflow.api.codec.Text;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Keeps a node's stores within its state limit. The largest stores evict their clean keys, by the
+ * CLOCK algorithm, and flush when those do not suffice.
+ */
+final class KeyEvictor {
+  /** Each eviction frees this fraction of the limit in advance, so that evictions are rare. */
+  private static final int SLACK_DIVISOR = 64;
+
+  /** At an excess of this fraction of the limit, every store evicts, and recency is ignored. */
+  private static final int URGENT_DIVISOR = 32;
+
+  /** A store below this fraction of the limit would free too little by a flush. */
+  private static final int MIN_FLUSH_DIVISOR = 256;
+
+  private static final int MIN_SHRINKING_SLOT_COUNT = 64;
+
+  private final KeyedStore store;
+  private final KeyCache cache;
+  private final ColumnSet columns;
+  private final StateMemory memory;
+
+  /** The slots that were used since the clock's hand has passed them. */
+  private final BitSet recentSlots = new BitSet();
+
+  private int nextSlot;
+
+  /** Whether all clean keys have been evicted, which only a section or a flush can change. */
+  private boolean isExhausted;
+
+  private Runnable wakeUp = () -> {};
+  private volatile boolean isWakeUpPending;
+
+  KeyEvictor(KeyedStore store, KeyCache cache, ColumnSet columns) {
+    this.store = store;
+    this.cache = cache;
+    this.columns = columns;
+    memory = store.getNodeMemory();
+    memory.evictors.add(this);
+  }
+
+  /** {@code action} runs on another task's thread, and should cause {@link #tryFreeMemory}. */
+  void setWakeUp(Runnable action) {
+    wakeUp = action;
+  }
+
+  void close() {
+    memory.evictors.remove(this);
+  }
+
+  /** Follows a section, or a flush, which has released {@code usedSlots}. */
+  void recordUse(BitSet usedSlots) {
+    recentSlots.or(usedSlots);
+    isExhausted = false;
+  }
+
+  /** Evicts keys if memory is short, and returns false if a flush should free more. */
+  boolean tryFreeMemory(long evictableBytes) {
+    if (isWakeUpPending) {
+      isWakeUpPending = false;
+    }
+    if (memory.getExcessBytes() <= 0) {
+      return true;
+    }
+    store.account.reportBytes();
+    long limitBytes = memory.getLimitBytes();
+    boolean isUrgent = memory.getExcessBytes() > limitBytes / URGENT_DIVISOR;
+    KeyEvictor largest = findLargestStore();
+    if (2 * getReportedBytes() < largest.getReportedBytes() && !isUrgent) {
+      largest.requestEviction();
+      return true;
+    }
+    long startBytes = store.getUsedBytes();
+    long targetBytes = startBytes - memory.getExcessBytes() - limitBytes / SLACK_DIVISOR;
+    if (!isExhausted) {
+      evictKeys(targetBytes);
+      if (isUrgent || cache.getDirtySlots().isEmpty()) {
+        evictKeys(targetBytes);
+      }
+      isExhausted = store.getUsedBytes() > targetBytes;
+      store.account.reportBytes();
+    }
+    if (memory.getExcessBytes() <= 0) {
+      return true;
+    }
+    if (!largest.equals(this)) {
+      largest.requestEviction();
+    }
+    return evictableBytes - (startBytes - store.getUsedBytes()) <= limitBytes / MIN_FLUSH_DIVISOR;
+  }
+
+  /**
+   * Shrinks the arrays of a table that is mostly empty, and returns whether it has. It evicts the
+   * keys of the high slots, so it must follow a flush.
+   */
+  boolean tryShrinkTable() {
+    KeyTable table = store.getTable();
+    int slotLimit =
+        Math.max(MIN_SHRINKING_SLOT_COUNT, table.getKeyCount() + table.getKeyCount() / 4);
+    if (table.getSlotLimit() < 2 * slotLimit) {
+      return false;
+    }
+    List<Text> pinnedKeys = new ArrayList<>();
+    for (int slot = slotLimit; slot < table.getSlotLimit(); slot++) {
+      if (table.isOccupied(slot)) {
+        if (cache.isPinned(slot)) {
+          pinnedKeys.add(table.getKey(slot).copy());
+        }
+        cache.evictKey(slot);
+      }
+    }
+    store.trimSlots(slotLimit);
+    cache.timerIndexes.forEach(index -> index.trimSlots(slotLimit));
+    cache.loadKeys(pinnedKeys);
+    return true;
+  }
+
+  /** Sweeps the slots at most once. */
+  private void evictKeys(long targetBytes) {
+    int slotLimit = store.getTable().getSlotLimit();
+    for (int remaining = slotLimit;
+        remaining > 0 && store.getUsedBytes() > targetBytes;
+        remaining--) {
+      int slot = nextSlot % slotLimit;
+      nextSlot = slot + 1;
+      if (!cache.canEvictKey(slot)) {
+        continue;
+      }
+      if (recentSlots.get(slot)) {
+        recentSlots.clear(slot);
+      } else if (cache.isPinned(slot)) {
+        columns.cellColumns.forEach(column -> column.evictEntries(slot));
+      } else {
+        cache.evictKey(slot);
+      }
+    }
+  }
+
+  private KeyEvictor findLargestStore() {
+    KeyEvictor largest = this;
+    for (KeyEvictor other : memory.evictors) {
+      largest = other.getReportedBytes() > largest.getReportedBytes() ? other : largest;
+    }
+    return largest;
+  }
+
+  private long getReportedBytes() {
+    return store.account.getReportedBytes();
+  }
+
+  private void requestEviction() {
+    if (!isWakeUpPending) {
+      isWakeUpPending = true;
+      wakeUp.run();
+    }
+  }
+}

@@ -1,0 +1,455 @@
+package dev.gtflow.runtime.state;
+
+import static dev.gtflow.runtime.state.StateSection.ENDS_FLUSH;
+import static dev.gtflow.runtime.state.StateSection.ENDS_IMPORT;
+import static dev.gtflow.runtime.state.StateSection.STARTS_FLUSH;
+
+import dev.gtflow.api.codec.Text;
+import dev.gtflow.protocol.range.HashRange;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
+import dev.gtflow.runtime.checkpoint.CheckpointSection;
+import dev.gtflow.runtime.run.ManifestSnapshot;
+import dev.gtflow.runtime.run.RunContext;
+import dev.gtflow.runtime.run.RunStatistics;
+import dev.gtflow.runtime.run.RunStore;
+import dev.gtflow.runtime.run.format.RunWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+
+/**
+ * Uses a task's checkpoint log as the write-ahead log of its runs. A snapshot pass is one flush: it
+ * starts after a section's changes, and ends with the section whose manifest has it.
+ *
+ * <p>A key's first update after a flush holds its whole head, so a restore replays the tail without
+ * reading any run. A manifest is logged only if the changes after the last ended flush still apply
+ * to it; after a flush in a replay or an import, that takes a new pass.
+ */
+public final class StateLog implements CheckpointParticipant {
+  /** A replay or an import flushes when it has added this fraction of the state limit. */
+  private static final int UNLOGGED_DIVISOR = 8;
+
+  private enum Pass {
+    NONE,
+    /** The next section starts a flush. */
+    STARTING,
+    /** No manifest has the flush yet. */
+    STORING
+  }
+
+  /** Why the log must get a new pass before any manifest. */
+  private enum Origin {
+    /** It needs none. */
+    LOG,
+    /** A replay has flushed, or has read an earlier format. */
+    CONVERSION,
+    IMPORT
+  }
+
+  private final KeyedStore store;
+  private final ColumnSet columns;
+  private final StateMemory memory;
+  private final RunContext context;
+  private final KeyCache cache;
+  private final KeyEvictor evictor;
+  private final CacheWarmer warmer;
+  private final FlushSchedule schedule;
+  private final StateReplay replay;
+  private Pass pass = Pass.NONE;
+  private Origin origin = Origin.LOG;
+  private long lastFlushNumber;
+  private long passFlushBytes;
+
+  /** A trim travels with the next append, and until then a restore reads the replaced sections. */
+  private boolean isAppendNeeded;
+
+  private boolean mayWriteRuns;
+  private boolean areRunsStarted;
+  private boolean areMergesHeld;
+  private boolean mayBlock;
+  private boolean hasCommitted;
+
+  /** Completes when the runs next change, if a replay or an import has flushed. */
+  private CompletableFuture<Void> capacity = CompletableFuture.completedFuture(null);
+
+  private long runHeapBytes;
+  private long bytesAfterFlush;
+
+  /** The least size of the keys since the node last had room. */
+  private long settledBytes;
+
+  private volatile RunStatistics statistics;
+
+  StateLog(KeyedStore store, ColumnSet columns, RunContext taskContext, HashRange range) {
+    this.store = store;
+    this.columns = columns;
+    memory = store.getNodeMemory();
+    context =
+        new RunContext(
+            taskContext.task(),
+            taskContext.loop(),
+            taskContext.random(),
+            taskContext.settings(),
+            taskContext.services(),
+            taskContext.logs(),
+            taskContext.waiter(),
+            this::handleRunChange);
+    cache =
+        new KeyCache(
+            store,
+            columns,
+            new StoredKeys(RunStore.create(context, range), new ColumnIds(List.of())));
+    evictor = new KeyEvictor(store, cache, columns);
+    evictor.setWakeUp(() -> context.loop().execute(() -> {}));
+    warmer = new CacheWarmer(cache, memory);
+    schedule = new FlushSchedule(store, context);
+    replay = new StateReplay(store, columns, context);
+    statistics = getRuns().getStatistics();
+  }
+
+  KeyCache getCache() {
+    return cache;
+  }
+
+  RunStore getRuns() {
+    return cache.getStoredKeys().runs();
+  }
+
+  /** Any thread may call this. */
+  public RunStatistics getStatistics() {
+    return statistics;
+  }
+
+  /** Returns the count of keys that were looked up in the runs. Any thread may call this. */
+  public long getMissCount() {
+    return cache.getMissCount();
+  }
+
+  /** Follows the recovery of the task's own log. */
+  public void permitWrites() {
+    mayWriteRuns = true;
+  }
+
+  /** Keeps the last manifest valid, for the tasks that will import it, unless a flush ends. */
+  public void holdMerges(boolean isHeld) {
+    areMergesHeld = isHeld;
+  }
+
+  void close() {
+    evictor.close();
+    schedule.cancelTimers();
+    getRuns().close();
+  }
+
+  @Override
+  public boolean hasChanges() {
+    return store.getWriter().hasChanges()
+        || store.changes.getChangedBytes() > 0
+        || isAppendNeeded
+        || isManifestDue();
+  }
+
+  @Override
+  public boolean isSnapshotNeeded() {
+    return pass == Pass.NONE
+        && (schedule.isDue() || origin != Origin.LOG)
+        && !getRuns().isBacklogged();
+  }
+
+  @Override
+  public void beginSnapshot() {
+    pass = Pass.STARTING;
+  }
+
+  @Override
+  public boolean isSnapshotComplete() {
+    return pass == Pass.NONE;
+  }
+
+  @Override
+  public long getExternalSnapshotBytes() {
+    return getRuns().hasStoredRuns() ? passFlushBytes : 0;
+  }
+
+  /** Returns what the keys have added since their node ran short of memory. */
+  public long getGrowthBytes() {
+    return store.getUsedBytes() - (pass == Pass.STORING ? 0 : runHeapBytes) - settledBytes;
+  }
+
+  /** Returns whether input must wait until the runs have caught up. */
+  public boolean isBacklogged() {
+    return getRuns().isBacklogged();
+  }
+
+  @Override
+  public CheckpointSection writeSection() {
+    if (!store.getReader().isReplayFinished()) {
+      throw new IllegalStateException("writeSection was called before finishReplay");
+    }
+    evictor.recordUse(store.getWriter().getSelectedSlots());
+    Bytes changes = writeChanges();
+
+    Runnable releaseChanges = store.changes.finishSection();
+    int flags = 0;
+    isAppendNeeded = false;
+    if (pass == Pass.STARTING) {
+      flags |= STARTS_FLUSH;
+      flushKeys();
+      pass = Pass.STORING;
+      if (evictor.tryShrinkTable()) {
+        warmer.startIfUseful();
+      }
+    }
+    Optional<ManifestSnapshot> manifest =
+        isManifestDue() || (flags != 0 && passFlushBytes == 0)
+            ? Optional.of(getRuns().takeManifest())
+                .filter(taken -> taken.flushNumber() >= lastFlushNumber)
+            : Optional.empty();
+    boolean trimsMuch =
+        manifest.isPresent()
+            && (origin != Origin.LOG || (pass == Pass.STORING && getRuns().hasStoredRuns()));
+    if (manifest.isPresent() && pass == Pass.STORING) {
+      flags |= ENDS_FLUSH | (origin == Origin.IMPORT ? ENDS_IMPORT : 0);
+      pass = Pass.NONE;
+      origin = Origin.LOG;
+    }
+    flags |= manifest.isPresent() && getRuns().hasStoredRuns() ? StateSection.HAS_STORED_RUNS : 0;
+    updateStatistics();
+    limitMemory();
+    schedule.recordChanges((flags & STARTS_FLUSH) == 0 ? changes.length() : 0);
+    StateSection section =
+        new StateSection(
+            flags,
+            cache.getKeyCount(),
+            columns.getTotals(),
+            manifest.map(this::createRoot),
+            changes);
+    return new CheckpointSection(
+        section.encodeParts(),
+        () -> {
+          releaseChanges.run();
+          manifest.ifPresent(getRuns()::confirmManifest);
+          isAppendNeeded |= trimsMuch;
+          hasCommitted = true;
+        });
+  }
+
+  /** Evicts keys, or requests a flush, if the node is short of memory. No key may be active. */
+  public void limitMemory() {
+    if (!evictor.tryFreeMemory(store.getUsedBytes() - runHeapBytes)
+        && (!cache.getDirtySlots().isEmpty() || store.getWriter().hasChanges())) {
+      schedule.requestFlush();
+    }
+    long keyBytes = store.getUsedBytes() - runHeapBytes;
+    if (keyBytes < settledBytes || !memory.isShareNearlyExhausted()) {
+      settledBytes = keyBytes;
+    }
+  }
+
+  /** Like {@link #limitMemory}, for changes that no section of this task will hold. */
+  void limitUnloggedState() {
+    long grownBytes = store.getUsedBytes() - bytesAfterFlush;
+    if (grownBytes < MemoryAccount.REPORT_STEP_BYTES && grownBytes < memory.getLimitBytes()) {
+      bytesAfterFlush = Math.min(bytesAfterFlush, store.getUsedBytes());
+      return;
+    }
+    boolean isShort = !evictor.tryFreeMemory(store.getUsedBytes() - runHeapBytes);
+    // Only another task's state, or the whole state in an earlier format, has no bound.
+    boolean isLarge =
+        origin != Origin.LOG && grownBytes > memory.getLimitBytes() / UNLOGGED_DIVISOR;
+    if ((isShort || isLarge) && !cache.getDirtySlots().isEmpty()) {
+      markConverted();
+      if (mayWriteRuns) {
+        delayReplay();
+      }
+      flushKeys();
+      evictor.tryFreeMemory(0);
+      bytesAfterFlush = store.getUsedBytes();
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitCapacity() {
+    return capacity;
+  }
+
+  /** Repeats {@code step} until it returns false, and waits for {@link #awaitCapacity} between. */
+  public CompletableFuture<Void> runSteps(BooleanSupplier step) {
+    CompletableFuture<Void> finished = new CompletableFuture<>();
+    continueSteps(step, finished);
+    return finished;
+  }
+
+  /** A chain of futures would grow with the number of steps. */
+  private void continueSteps(BooleanSupplier step, CompletableFuture<Void> finished) {
+    try {
+      while (step.getAsBoolean()) {
+        if (!capacity.isDone()) {
+          capacity.thenRun(() -> continueSteps(step, finished));
+          return;
+        }
+      }
+    } catch (RuntimeException | Error e) {
+      finished.completeExceptionally(e);
+    }
+    finished.complete(null);
+  }
+
+  /** A checkpoint is held twice while it is joined. One of a larger node displaces state. */
+  @Override
+  public void prepareForCheckpoint(long byteCount) {
+    long excessBytes = 2 * byteCount - memory.getLimitBytes() / 4;
+    if (excessBytes > 0) {
+      store.account.addBytes(excessBytes);
+      limitUnloggedState();
+      store.account.addBytes(-excessBytes);
+    }
+  }
+
+  /** Loads some keys in advance, and returns whether it did. No key may be active. */
+  public boolean tryWarmUp() {
+    // The input that has waited for the restore goes first.
+    return hasCommitted && warmer.tryLoadKeys();
+  }
+
+  @Override
+  public void restoreSection(Bytes section) {
+    addSection(section, /* isImport= */ false);
+  }
+
+  /**
+   * Takes a section of another task, of which only the keys with a local routing hash count. Either
+   * {@link #finishImport} follows, or {@link #finishReplay} to read that task's runs in place.
+   */
+  public void importSection(Bytes section, IntPredicate isLocalHash) {
+    origin = Origin.IMPORT;
+    replay.setLocalHashes(isLocalHash);
+    addSection(section, /* isImport= */ true);
+  }
+
+  /** Returns whether an import keeps {@code key}. The runs of the imported task have others too. */
+  public boolean isImportedKey(Text key) {
+    return replay.isImportedKey(key);
+  }
+
+  /** Drops the record of the changes, which only the next snapshot pass will store. */
+  public void discardChanges() {
+    writeChanges();
+    store.changes.finishSection().run();
+    origin = Origin.IMPORT;
+    limitUnloggedState();
+  }
+
+  /** Copies the runs of the task whose sections were imported, and then applies its tail. */
+  public CompletableFuture<Void> finishImport() {
+    return replay.finishImport();
+  }
+
+  /** Opens the restored runs and applies the tail. It must precede any use of the state. */
+  public void finishReplay() {
+    replay.finishRestore();
+    warmer.startIfUseful();
+    store.changes.finishSection().run();
+    startRuns();
+    updateStatistics();
+    schedule.recordChanges(0);
+  }
+
+  /** Records that the log no longer describes the changes since the last flush. */
+  void markConverted() {
+    origin = origin == Origin.LOG ? Origin.CONVERSION : origin;
+  }
+
+  private void addSection(Bytes section, boolean isImport) {
+    replay.addSection(section, isImport);
+    if (replay.hasStoredRuns() && !mayBlock) {
+      // Only a later action may block.
+      mayBlock = true;
+      context.loop().permitBlocking();
+      delayReplay();
+      context.loop().execute(this::handleRunChange);
+    }
+  }
+
+  private Bytes writeChanges() {
+    Bytes changes = store.getWriter().writeChanges();
+    // Hundreds of tasks must not each keep a buffer that is larger than their state.
+    store
+        .getWriter()
+        .trimBuffer(
+            store.account.isNodeUnderPressure() ? store.getUsedBytes() / 4 : Long.MAX_VALUE);
+    return changes;
+  }
+
+  private void delayReplay() {
+    capacity = capacity.isDone() ? new CompletableFuture<>() : capacity;
+  }
+
+  private void startRuns() {
+    if (mayWriteRuns && !areRunsStarted) {
+      areRunsStarted = true;
+      getRuns().start();
+    }
+  }
+
+  private boolean isManifestDue() {
+    return getRuns().hasNewManifest()
+        && (pass == Pass.STORING || (origin == Origin.LOG && !areMergesHeld));
+  }
+
+  private void flushKeys() {
+    store.getWriter().markFlushed();
+    evictor.recordUse(store.getWriter().getSelectedSlots());
+    schedule.recordFlush();
+    passFlushBytes = 0;
+    if (cache.getDirtySlots().isEmpty()) {
+      return;
+    }
+    startRuns();
+    RunWriter run =
+        new KeyFlusher(
+                cache,
+                store.getTable(),
+                columns,
+                context.settings().pageBytes(),
+                !memory.isScarce())
+            .writeRun();
+    long previousBytes = getRuns().getStatistics().flushedBytes();
+    lastFlushNumber = getRuns().addFlush(run);
+    updateStatistics();
+    passFlushBytes = statistics.flushedBytes() - previousBytes;
+  }
+
+  private StateSection.Root createRoot(ManifestSnapshot manifest) {
+    List<byte[]> pinnedKeys = new ArrayList<>();
+    for (UpdatedColumn column : columns.cellColumns) {
+      if (column instanceof CountColumn count) {
+        count
+            .getSlots()
+            .forEach(slot -> pinnedKeys.add(store.getTable().getKey(slot).toByteArray()));
+      }
+    }
+    return new StateSection.Root(
+        cache.getStoredKeys().ids().getNames(), pinnedKeys, manifest.bytes());
+  }
+
+  private void handleRunChange() {
+    updateStatistics();
+    if (!getRuns().isBacklogged()) {
+      capacity.complete(null);
+    }
+  }
+
+  private void updateStatistics() {
+    if (getRuns().hasStoredRuns()) {
+      context.loop().permitBlocking();
+    }
+    statistics = getRuns().getStatistics();
+    store.account.addBytes(statistics.heapBytes() - runHeapBytes);
+    runHeapBytes = statistics.heapBytes();
+  }
+}
