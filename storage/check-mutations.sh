@@ -64,15 +64,13 @@ check_mutation copy_is_published_early SegmentCopy \
 check_mutation member_deletes_its_shards ShardRetention \
   'findMemberIndex(segment).isEmpty()' 'true'
 
-check_mutation placeholder_ignores_seal ShardServer \
-  'if (rejectStaleEpoch(append.segment(), append.marks())) {' 'if (false) {'
 check_mutation placeholder_is_dropped_early ShardIndex \
   'removeEntriesBelow(log, marks.durableIndex());' 'removeEntriesBelow(log, Long.MAX_VALUE);'
 
 # Random faults seldom wipe a sealed member while the superseded owner still appends to it, and
 # witnesses also expose a dropped last batch.
 run_seeds() {
-  mvn -B -q -Dquick -pl storage -am test -Dtest=LogTest,JournalTest,RepairTest
+  mvn -B -q -Dquick -pl storage -am test -Dtest=RangeReadTest,LogTest,JournalTest,RepairTest
 }
 check_mutation new_incarnation_accepts_appends ShardServer \
   'incarnation != Objects.requireNonNull(identity).incarnation()' 'false'
@@ -82,5 +80,7 @@ check_mutation lost_shards_look_absent JournalScanner \
   'if (hasLostBatches)' 'if (false)'
 check_mutation abandoned_segments_are_kept ShardRetention \
   ' || isDiscarded(id)' ''
+check_mutation placeholder_ignores_seal ShardServer \
+  'if (rejectStaleEpoch(append.segment(), append.marks())) {' 'if (false) {'
 
 exit $((undetected_count > 0))

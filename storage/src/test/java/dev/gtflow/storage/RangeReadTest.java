@@ -104,6 +104,31 @@ class RangeReadTest {
     assertThat(getMember(0).getStorage().getDiskUsage().historyBytes()).isLessThan(1 << 20);
   }
 
+  @Test
+  void aShardThatIsWrittenDuringASealIsNotAcknowledged() {
+    for (TestServer server : cluster.servers) {
+      server
+          .getDisk()
+          .setWriteListener(
+              path ->
+                  cluster.simulator.chargeTime(
+                      path.endsWith(".extent") ? TimeUnit.MILLISECONDS.toNanos(50) : 0));
+    }
+    owner.getReplica().withholdMetadata(TimeUnit.SECONDS.toNanos(5));
+    CompletableFuture<Void> appended = log.append(entry);
+    cluster.simulator.runFor(Duration.ofMillis(10));
+    TestServer successor = cluster.servers.get(0);
+
+    Log recovered =
+        cluster.awaitResult(
+            successor.openLog(
+                LOG_ID, cluster.controller.assignTask(LOG_ID.task(), successor.getId()), () -> {}));
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(recovered.getEndIndex()).isOne();
+    assertThat(appended).isNotDone();
+  }
+
   private TestServer getMember(int index) {
     String nodeId =
         cluster.controller.getSegmentList(LOG_ID).segments().get(0).members().get(index).nodeId();
