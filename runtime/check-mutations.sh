@@ -16,10 +16,10 @@ check_mutation manifest_covers_unstored_flush RunStore \
   'number -> number - 1' 'number -> number'
 check_mutation trim_precedes_its_manifest RunStore \
   'logs.get(level).trim(manifest.trimIndexes()[level]);' 'logs.get(level).trim(computeTrimIndexes()[level]);'
-check_mutation trim_ignores_pins RunStore \
-  'index = Math.min(index, pin[level]);' ''
-check_mutation pins_are_not_stored RunStore \
-  'new TreeMap<>(manifest.pins())' 'new TreeMap<>()'
+check_mutation parent_is_trimmed_before_the_manifest RunStore \
+  'return inheritedIndexes;' 'return maintenance.getInventory().listInheritedIndexes();'
+check_mutation parent_keeps_only_the_last_run RunInventory \
+  'firstIndex(), Math::min)' 'firstIndex(), Math::max)'
 check_mutation orphans_are_kept RunMaintenance \
   'logs.forEach(LevelLog::openIfPresent);' ''
 check_mutation inherited_range_is_widened Manifest \
@@ -27,7 +27,7 @@ check_mutation inherited_range_is_widened Manifest \
 check_mutation swept_hashes_stay_visible RunReference \
   'new HashRange(removed.end(), range.end())' 'range'
 check_mutation inherited_runs_are_kept CompactionPolicy \
-  'inventory.hasInheritedRuns() || ' ''
+  'isCopyDue || ' ''
 check_mutation merge_drops_tombstones Compaction \
   '} else if (plan.keepsTombstones()) {' '} else if (false) {'
 check_mutation merge_drops_older_range MergeCursor \

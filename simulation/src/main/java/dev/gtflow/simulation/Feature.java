@@ -19,6 +19,9 @@ enum Feature {
   TIMER_INDEX_READ("runtime.state.TimerIndex#consumeEntries"),
   RUN_IMPORT("runtime.state.RunImport#importEntries"),
   ORDERED_MAP("runtime.state.OrderedMap#removeRange"),
+  RUN_SHARING("runtime.state.RunSharing#copyTaskKeys"),
+  RUN_SWEEP("runtime.run.compaction.CompactionPolicy#recordSweep"),
+  PAGE_REBUILD("storage.log.StripedRangeReader#rebuildPart"),
   STATE_IMPORT("runtime.restore.StateImport#importPartition"),
   STATE_MIGRATION("runtime.chain.StateMigration#convertState"),
   RELAY_TIMEOUT("protocol.overlay.Overlay#handleTimeout"),
@@ -42,6 +45,7 @@ enum Feature {
           Set.of(BLOCKING_READ, DISK_READ_LATENCY),
           Set.of(BLOCKING_READ, STATE_MIGRATION),
           Set.of(BLOCKING_READ, STATE_IMPORT, DEAD_LETTER),
+          Set.of(RUN_SHARING, TIMER_INDEX_READ, PAGE_REBUILD),
           Set.of(BLOCKING_READ, BACKUP_RESTORE),
           Set.of(BROADCAST_TABLE, STATE_MIGRATION));
 

@@ -82,6 +82,7 @@ public final class TaskHost {
     frameDispatcher.start();
     flusher.start();
     WatermarkService.serveRequests(services, tasks);
+    RetiredRunTrimmer.serveRequests(services, tasks);
     new WaitingInputForwarder(services, tasks).start();
     StateTransfer.serveReads(services, tasks);
     services

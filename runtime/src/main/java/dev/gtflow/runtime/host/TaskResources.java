@@ -127,16 +127,17 @@ final class TaskResources implements HostPort {
   }
 
   /**
-   * Only an open log is repaired or backed up, also while the task runs no code. The successors of
-   * a retired task have copied its state, so its runs are deleted.
+   * Only an open log is repaired or backed up, also while the task runs no code. A retired task
+   * keeps its runs only while its successors share them.
    */
   private void openStateLogs() {
+    RetiredRunTrimmer trimmer = new RetiredRunTrimmer(spec, services, () -> isClosed);
     for (int level = 0; level < RunLocation.Logged.LEVEL_COUNT && !isClosed; level++) {
       LogId id = RunLocation.Logged.createLogId(spec.id(), level);
       if (services.logService().exists(id)) {
         CompletableFuture<Log> opening = openLog(id);
         if (spec.isRetired()) {
-          Futures.reportFailure(opening.thenAccept(log -> log.trim(log.getDurableIndex())));
+          Futures.reportFailure(opening.thenAccept(log -> trimmer.addLog(id, log)));
         }
       }
     }

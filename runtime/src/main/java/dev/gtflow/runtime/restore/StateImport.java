@@ -98,10 +98,15 @@ public final class StateImport {
     CompletableFuture<Void> imported = CompletableFuture.completedFuture(null);
     Optional<MigrationRules> rules =
         definition.reconfiguration().orElseThrow().findMigration().map(Migration::rules);
-    for (ChainPlan oldChain :
+    List<ChainPlan> oldChains =
         rules.isPresent()
             ? StateMigration.listSources(definition.plan(), newChain, rules.get())
-            : listStateSources(definition.plan())) {
+            : listStateSources(definition.plan());
+    for (ChainPlan oldChain : oldChains) {
+      // The tasks of a chain without endpoints are deleted with their logs when the change commits.
+      boolean mayShareRuns =
+          oldChains.size() == 1
+              && definition.plan().retainEndpoints().findChain(oldChain.groupId()).isPresent();
       RangeMap oldRanges = spec.job().getRangeMap(oldChain.groupId());
       boolean isRerouted =
           hasNewCode
@@ -116,7 +121,7 @@ public final class StateImport {
                 previous ->
                     rules.isPresent()
                         ? migratePartition(source, oldRange, oldChain, rules.get())
-                        : importPartition(source, oldRange));
+                        : importPartition(source, oldRange, mayShareRuns));
       }
     }
     for (TaskId parent : List.copyOf(unreadSections.keySet())) {
@@ -147,7 +152,8 @@ public final class StateImport {
         .toList();
   }
 
-  private CompletableFuture<Void> importPartition(TaskId source, HashRange oldRange) {
+  private CompletableFuture<Void> importPartition(
+      TaskId source, HashRange oldRange, boolean mayShareRuns) {
     BacklogImport backlog = new BacklogImport(name -> findRecordFilter(name, oldRange));
     // Any other partition has none of this task's keys, and its final times do not apply to them.
     boolean isPredecessor = oldRange.overlaps(ownRange);
@@ -161,7 +167,9 @@ public final class StateImport {
                 InputBacklog.SECTION_NAME,
                 backlog::importSection),
             name -> SectionNames.isChannelSection(name) || isEndpointSection(name))
-        .thenCompose(ignored -> store.getLog().finishImport())
+        .thenCompose(
+            ignored ->
+                mayShareRuns ? store.getLog().finishSharedImport() : store.getLog().finishImport())
         .thenRun(
             () ->
                 backlog.finishImport(

@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.run;
 
+import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.run.compaction.CompactionPolicy;
@@ -24,7 +25,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,8 @@ public final class RunStore {
   private final CompactionPolicy policy;
   private final List<LevelLog> logs;
   private final RunMaintenance maintenance;
-  private final Map<String, long[]> pins;
+
+  private Map<LogId, Long> inheritedIndexes;
   private long flushNumber;
   private boolean hasNewManifest;
   private boolean isBacklogged;
@@ -56,7 +57,7 @@ public final class RunStore {
     this.context = context;
     range = manifest.range();
     flushNumber = manifest.flushNumber();
-    pins = new TreeMap<>(manifest.pins());
+
     expiryTimes = new ExpiryTimes(manifest.expiryTimes());
     RunServices services = context.services();
     reader =
@@ -84,6 +85,7 @@ public final class RunStore {
             .toList();
     maintenance =
         new RunMaintenance(context, reader, expiryTimes, policy, logs, this::handleChange);
+    inheritedIndexes = maintenance.getInventory().listInheritedIndexes();
   }
 
   public static RunStore create(RunContext context, HashRange range) {
@@ -100,12 +102,14 @@ public final class RunStore {
   }
 
   /**
-   * Opens a store that shares the runs of other tasks, whose ranges must be disjoint. Their logs
-   * must keep those runs until a durable manifest no longer {@link #hasInheritedRuns}.
+   * Opens a store that shares {@code sharedHashes}, a part of {@code range}, of the runs of other
+   * tasks, whose ranges must be disjoint. Their logs must keep what {@link #getInheritedIndexes}
+   * names.
    */
-  public static RunStore inherit(RunContext context, HashRange range, List<Bytes> parentManifests) {
+  public static RunStore inherit(
+      RunContext context, HashRange range, HashRange sharedHashes, List<Bytes> parentManifests) {
     List<Manifest> parents = parentManifests.stream().map(Manifest::decode).toList();
-    RunStore store = new RunStore(context, Manifest.inherit(range, parents));
+    RunStore store = new RunStore(context, Manifest.inherit(range, sharedHashes, parents));
     store.hasNewManifest = true;
     return store;
   }
@@ -140,8 +144,11 @@ public final class RunStore {
     return !inventory.listLogged().isEmpty() || !maintenance.fitsInline();
   }
 
-  public boolean hasInheritedRuns() {
-    return maintenance.getInventory().hasInheritedRuns();
+  /**
+   * Returns, for each log of another task, the first entry that a restore of this store may need.
+   */
+  public Map<LogId, Long> getInheritedIndexes() {
+    return inheritedIndexes;
   }
 
   public RunWriter startFlush() {
@@ -189,33 +196,20 @@ public final class RunStore {
             .toList();
     Manifest manifest =
         new Manifest(
-            range,
-            durableFlushNumber,
-            references,
-            policy.getSweepHash(),
-            expiryTimes.toMap(),
-            pins);
-    return new ManifestSnapshot(manifest.encode(), durableFlushNumber, computeTrimIndexes());
+            range, durableFlushNumber, references, policy.getSweepHash(), expiryTimes.toMap());
+    return new ManifestSnapshot(
+        manifest.encode(),
+        durableFlushNumber,
+        computeTrimIndexes(),
+        maintenance.getInventory().listInheritedIndexes());
   }
 
   /** Trims the runs that {@code manifest}, whose checkpoint must be durable, no longer needs. */
   public void confirmManifest(ManifestSnapshot manifest) {
+    inheritedIndexes = manifest.inheritedIndexes();
     for (int level = 0; level < logs.size(); level++) {
       logs.get(level).trim(manifest.trimIndexes()[level]);
     }
-  }
-
-  /**
-   * Keeps the task's present runs and all later ones in their logs, also under later owners. Others
-   * may rely on it once the next manifest is durable.
-   */
-  public void addPin(String name) {
-    pins.putIfAbsent(name, computeTrimIndexes());
-    hasNewManifest = true;
-  }
-
-  public void removePin(String name) {
-    hasNewManifest |= pins.remove(name) != null;
   }
 
   /**
@@ -316,9 +310,7 @@ public final class RunStore {
       for (RunReference reference : inventory.listLevel(level)) {
         index = Math.min(index, ((Run.InLog) reference.run().getContent()).location().firstIndex());
       }
-      for (long[] pin : pins.values()) {
-        index = Math.min(index, pin[level]);
-      }
+
       indexes[level] = index;
     }
     return indexes;

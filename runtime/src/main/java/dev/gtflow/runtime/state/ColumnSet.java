@@ -68,6 +68,10 @@ final class ColumnSet {
     return length;
   }
 
+  boolean isDeclared(String name) {
+    return names.contains(name) || deferredColumnsByName.containsKey(name);
+  }
+
   List<String> getNames() {
     return names;
   }

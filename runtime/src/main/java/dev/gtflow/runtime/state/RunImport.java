@@ -15,25 +15,29 @@ final class RunImport {
   private final KeyedStore store;
   private final StateLog log;
   private final StoredKeys source;
-  private final EntryCursor cursor;
+
   private final Decoder decoder = new Decoder();
 
-  RunImport(KeyedStore store, StateLog log, StoredKeys source, HashRange hashes) {
+  RunImport(KeyedStore store, StateLog log, StoredKeys source) {
     this.store = store;
     this.log = log;
     this.source = source;
-    cursor = source.runs().openScan(hashes);
   }
 
-  CompletableFuture<Void> importEntries() {
+  CompletableFuture<Void> importEntries(HashRange hashes) {
+    importSharedKey();
+    EntryCursor cursor = source.runs().openScan(hashes);
+    return log.runSteps(() -> tryImportEntry(cursor));
+  }
+
+  void importSharedKey() {
     Bytes sharedHead = source.findHead(SharedColumn.KEY);
     if (sharedHead != null) {
       importHead(findSlot(SharedColumn.KEY), sharedHead);
     }
-    return log.runSteps(this::tryImportEntry);
   }
 
-  private boolean tryImportEntry() {
+  private boolean tryImportEntry(EntryCursor cursor) {
     if (!cursor.next()) {
       return false;
     }

@@ -5,6 +5,7 @@ import static dev.gtflow.runtime.state.StateSection.ENDS_IMPORT;
 import static dev.gtflow.runtime.state.StateSection.STARTS_FLUSH;
 
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
@@ -16,6 +17,7 @@ import dev.gtflow.runtime.run.RunStore;
 import dev.gtflow.runtime.run.format.RunWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -346,7 +348,28 @@ public final class StateLog implements CheckpointParticipant {
 
   /** Copies the runs of the task whose sections were imported, and then applies its tail. */
   public CompletableFuture<Void> finishImport() {
-    return replay.finishImport();
+    return replay.finishImport(/* mayShareRuns= */ false);
+  }
+
+  /**
+   * Like {@link #finishImport}, but shares the runs where that is possible. The other task must be
+   * the only one with state for this one, and must remain as a retired task.
+   */
+  public CompletableFuture<Void> finishSharedImport() {
+    return replay.finishImport(/* mayShareRuns= */ true);
+  }
+
+  /** Adds entries that belong to no key in memory. The next step awaits the capacity. */
+  void addImportedFlush(RunWriter run) {
+    startRuns();
+    delayReplay();
+    lastFlushNumber = getRuns().addFlush(run);
+    updateStatistics();
+  }
+
+  /** See {@link RunStore#getInheritedIndexes}. */
+  public Map<LogId, Long> getInheritedIndexes() {
+    return getRuns().getInheritedIndexes();
   }
 
   /** Opens the restored runs and applies the tail. It must precede any use of the state. */

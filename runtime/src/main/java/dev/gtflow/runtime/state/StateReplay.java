@@ -2,13 +2,18 @@ package dev.gtflow.runtime.state;
 
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.run.RunContext;
 import dev.gtflow.runtime.run.RunStore;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Loads the sections of a task's own log, or of other tasks' logs, into a store. */
@@ -52,36 +57,37 @@ final class StateReplay {
         });
   }
 
-  /** Copies the runs of the task whose sections were added, and then applies its tail. */
-  CompletableFuture<Void> finishImport() {
+  /** See {@link StateLog#finishSharedImport}. */
+  CompletableFuture<Void> finishImport(boolean mayShareRuns) {
     LogTail imported = takeTail();
-    return imported
-        .findRoot()
-        .map(root -> copyRuns(openRuns(root, root.columnNames())))
-        .orElse(CompletableFuture.completedFuture(null))
-        .thenRun(() -> applyTail(imported, /* isImport= */ true));
+    StateSection.Root root = imported.findRoot().orElse(null);
+    if (root == null) {
+      applyTail(imported, /* isImport= */ true);
+      return CompletableFuture.completedFuture(null);
+    }
+    StoredKeys source =
+        new StoredKeys(
+            RunStore.restore(context, root.manifest()), new ColumnIds(root.columnNames()));
+    RunSharing sharing = new RunSharing(store, source, context.settings());
+    CompletableFuture<Void> finished =
+        mayShareRuns && imported.hasStoredRuns() && sharing.isPossible(root.columnNames(), columns)
+            ? shareRuns(sharing, root, imported)
+            : copyRuns(source).thenRun(() -> applyTail(imported, /* isImport= */ true));
+    return finished.whenComplete((ignored, failure) -> source.runs().close());
   }
 
   /** Makes the runs of the added sections the store's own, and applies their tail. */
   void finishRestore() {
     LogTail restored = takeTail();
     Optional<StateSection.Root> root = restored.findRoot();
-    if (root.isPresent()) {
-      List<String> names =
-          ColumnIds.retireNames(
-              root.get().columnNames(), store.getInternalColumns()::isRemovedColumn);
-      // This fails for a state that the job lacks, before any of its keys is loaded.
-      names.forEach(store.getReader()::resolveStoredColumn);
-      store.cache.beginRestore(openRuns(root.get(), names));
-    }
+    root.ifPresent(
+        present ->
+            store.cache.beginRestore(
+                new StoredKeys(
+                    RunStore.restore(context, present.manifest()), resolveColumns(present))));
     applyTail(restored, /* isImport= */ false);
     store.getWriter().forgetRows();
-    if (root.isPresent()) {
-      store.cache.finishRestore(restored.getKeyCount());
-      columns.setTotals(restored.getTotals());
-      store.cache.loadKeys(
-          root.get().pinnedKeys().stream().map(key -> Text.wrap(key, 0, key.length)).toList());
-    }
+    root.ifPresent(present -> finishBlindReplay(present, restored, count -> count, key -> true));
     for (IdleTimerColumn column : store.getIdleTimers()) {
       IntStream.range(0, store.getTable().getSlotLimit()).forEach(column::enqueueSlot);
     }
@@ -92,9 +98,48 @@ final class StateReplay {
         .runs()
         .getRange()
         .intersect(store.cache.getStoredKeys().runs().getRange())
-        .map(hashes -> new RunImport(store, store.getLog(), source, hashes).importEntries())
-        .orElse(CompletableFuture.completedFuture(null))
-        .whenComplete((ignored, failure) -> source.runs().close());
+        .map(hashes -> new RunImport(store, store.getLog(), source).importEntries(hashes))
+        .orElse(CompletableFuture.completedFuture(null));
+  }
+
+  private CompletableFuture<Void> shareRuns(
+      RunSharing sharing, StateSection.Root root, LogTail imported) {
+    HashRange range = store.cache.getStoredKeys().runs().getRange();
+    RunStore runs =
+        RunStore.inherit(context, range, sharing.getSharedHashes(), List.of(root.manifest()));
+    store.cache.beginRestore(new StoredKeys(runs, resolveColumns(root)));
+    return sharing
+        .copyTaskKeys()
+        .thenRun(
+            () -> {
+              applyTail(imported, /* isImport= */ true);
+              finishBlindReplay(root, imported, sharing::estimateShare, this::isImportedKey);
+            });
+  }
+
+  private ColumnIds resolveColumns(StateSection.Root root) {
+    List<String> names =
+        ColumnIds.retireNames(root.columnNames(), store.getInternalColumns()::isRemovedColumn);
+    // This fails for a state that the job lacks, before any of its keys is loaded.
+    names.forEach(store.getReader()::resolveStoredColumn);
+    return new ColumnIds(names);
+  }
+
+  /** {@code share} returns the part of a logged count that belongs to this task. */
+  private void finishBlindReplay(
+      StateSection.Root root,
+      LogTail replayed,
+      LongUnaryOperator share,
+      Predicate<Text> isLocalKey) {
+    store.cache.finishRestore(share.applyAsLong(replayed.getKeyCount()));
+    Map<String, Long> totals = new HashMap<>(replayed.getTotals());
+    totals.replaceAll((name, total) -> share.applyAsLong(total));
+    columns.setTotals(totals);
+    store.cache.loadKeys(
+        root.pinnedKeys().stream()
+            .map(key -> Text.wrap(key, 0, key.length))
+            .filter(isLocalKey)
+            .toList());
   }
 
   private LogTail takeTail() {
@@ -117,9 +162,5 @@ final class StateReplay {
             isImport,
             isImport ? this::isImportedKey : key -> true,
             store.getLog()::limitUnloggedState);
-  }
-
-  private StoredKeys openRuns(StateSection.Root root, List<String> columnNames) {
-    return new StoredKeys(RunStore.restore(context, root.manifest()), new ColumnIds(columnNames));
   }
 }

@@ -3,6 +3,7 @@ package dev.gtflow.runtime.task;
 import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.protocol.admin.RecordCount;
+import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.metrics.Counter;
@@ -18,6 +19,7 @@ import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.task.InputSelector.Input;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * Runs a task's operator chain: its inputs in turn, its timers and its deferred work. It yields the
  * loop regularly, so acknowledgments and checkpoints are not held up by a backlog.
  */
-final class ChainDriver implements TaskComponent {
+public final class ChainDriver implements TaskComponent {
 
   private static final Logger LOG = LoggerFactory.getLogger(ChainDriver.class);
   private static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -194,6 +196,11 @@ final class ChainDriver implements TaskComponent {
       deferredWorkDone = new CompletableFuture<>();
     }
     return deferredWorkDone;
+  }
+
+  /** See {@link StateLog#getInheritedIndexes}. */
+  public Map<LogId, Long> getInheritedIndexes() {
+    return store.getLog().getInheritedIndexes();
   }
 
   @Override

@@ -16,6 +16,7 @@ import dev.gtflow.storage.Log;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -41,9 +42,10 @@ final class RunStoreSimulation {
   /** The present owners, in the order of their ranges. */
   private final List<ModelTask> tasks = new ArrayList<>();
 
-  /** Superseded owners and pinned parents, which still write and merge. */
+  /** Superseded owners, which still write and merge. */
   private final List<ModelTask> formerTasks = new ArrayList<>();
 
+  private final Map<LogId, Log> retiredLogs = new LinkedHashMap<>();
   private long lastEpoch;
   private int nextPartition;
 
@@ -93,6 +95,7 @@ final class RunStoreSimulation {
         readRandomly(tasks.get(index));
       }
       simulator.runFor(Duration.ofNanos(random.nextLong(maxStepNanos) >> random.nextInt(6)));
+      trimRetiredLogs();
       tasks.forEach(this::checkDurableRuns);
     }
     tasks.forEach(task -> task.checkScan(HashRange.FULL, () -> {}));
@@ -127,15 +130,28 @@ final class RunStoreSimulation {
     }
   }
 
-  private void takeOver(int index) {
-    ModelTask previous = tasks.get(index);
+  private StoreOwner replaceOwner(ModelTask previous) {
     if (random.nextBoolean()) {
       previous.owner.process.kill();
     } else {
       previous.owner.supersede();
       formerTasks.add(previous);
     }
-    StoreOwner owner = createOwner(previous.owner.context.task());
+    return createOwner(previous.owner.context.task());
+  }
+
+  private void trimRetiredLogs() {
+    retiredLogs.forEach(
+        (id, log) ->
+            log.trim(
+                tasks.stream()
+                    .map(task -> task.store.getInheritedIndexes().getOrDefault(id, Long.MAX_VALUE))
+                    .reduce(log.getDurableIndex(), Math::min)));
+  }
+
+  private void takeOver(int index) {
+    ModelTask previous = tasks.get(index);
+    StoreOwner owner = replaceOwner(previous);
     Log checkpointLog = openCheckpointLog(owner);
     Checkpoint last = getLastCheckpoint(previous);
     tasks.set(
@@ -151,19 +167,18 @@ final class RunStoreSimulation {
     List<Checkpoint> checkpoints = new ArrayList<>();
     for (ModelTask parent : parents) {
       parent.advanceExpiry(expiryTime);
-      parent.store.addPin("children");
-      checkpoints.add(simulator.await(parent.writeCheckpoint(), StoreOwner.TIMEOUT));
+      simulator.await(parent.writeCheckpoint(), StoreOwner.TIMEOUT);
+      StoreOwner retired = replaceOwner(parent);
+      openCheckpointLog(retired);
+      checkpoints.add(getLastCheckpoint(parent));
+      for (int level = 0; level < Logged.LEVEL_COUNT; level++) {
+        LogId id = Logged.createLogId(retired.context.task(), level);
+        retiredLogs.put(id, simulator.await(retired.openLog(id), StoreOwner.TIMEOUT));
+      }
     }
     long start = parents.get(0).store.getRange().start();
     long end = parents.get(parents.size() - 1).store.getRange().end();
     long middle = (start + end) / 2;
-    // A parent's next owner must keep the pin too.
-    for (int i = 0; i < parents.size(); i++) {
-      if (random.nextBoolean()) {
-        takeOver(index + i);
-      }
-    }
-    formerTasks.addAll(parents);
     parents.clear();
     List<HashRange> ranges =
         random.nextBoolean() && middle > start
@@ -181,7 +196,7 @@ final class RunStoreSimulation {
         createTask(
             owner,
             RunStore.inherit(
-                owner.context, range, parents.stream().map(Checkpoint::manifest).toList()),
+                owner.context, range, range, parents.stream().map(Checkpoint::manifest).toList()),
             new Checkpoint(
                 Bytes.EMPTY,
                 model,
@@ -237,7 +252,7 @@ final class RunStoreSimulation {
   /** Covers the orphans of failed owners too, and the runs that were inherited. */
   private void verifyDeletion() {
     formerTasks.forEach(task -> task.owner.process.kill());
-    settleTasks(task -> !task.store.hasInheritedRuns() && !task.store.isBacklogged());
+    settleTasks(task -> task.store.getInheritedIndexes().isEmpty() && !task.store.isBacklogged());
     tasks.forEach(task -> task.checkScan(HashRange.FULL, () -> {}));
     tasks.forEach(ModelTask::deleteAllKeys);
     settleTasks(

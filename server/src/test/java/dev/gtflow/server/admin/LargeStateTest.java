@@ -6,6 +6,7 @@ import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.runtime.spec.TaskSettings;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -78,6 +79,35 @@ class LargeStateTest {
 
     assertThat(large.simulator.runUntil(flushed::isDone, Duration.ofSeconds(5))).isTrue();
     assertThat(large.flushAndReadTotals()).hasSize(300_000).containsEntry("k0", 2L);
+  }
+
+  @Test
+  void splitsShareTheRunsUntilTheyAreCopied() {
+    AdminCluster large = deploySinglePartition();
+    storeKeys(large, 0, 200_000);
+    long writtenBytes = countWrittenBytes(large);
+    List<String> parentFiles = listStateExtents(large);
+
+    large.awaitResult(large.admin.repartitionJob(AdminCluster.JOB, Optional.of(2), Map.of()));
+    large.awaitResult(large.admin.repartitionJob(AdminCluster.JOB, Optional.of(4), Map.of()));
+    assertThat(countWrittenBytes(large) - writtenBytes).isLessThan(500_000);
+    large.getProcess("b").kill();
+    large.simulator.runFor(Duration.ofSeconds(8));
+    storeKeys(large, 0, 200_000);
+    large.simulator.runFor(Duration.ofSeconds(30));
+
+    assertThat(large.flushAndReadTotals().values()).hasSize(200_000).containsOnly(2L);
+    assertThat(listStateExtents(large)).isNotEmpty().doesNotContainAnyElementsOf(parentFiles);
+  }
+
+  private static List<String> listStateExtents(AdminCluster target) {
+    return target.getProcess("a").getDisk().listAllFiles().stream()
+        .filter(path -> path.contains("_STATE_"))
+        .toList();
+  }
+
+  private static long countWrittenBytes(AdminCluster target) {
+    return target.getNode("a").getMetrics().counter("gtflow_state_written_bytes_total", "").get();
   }
 
   private static AdminCluster deploySinglePartition() {

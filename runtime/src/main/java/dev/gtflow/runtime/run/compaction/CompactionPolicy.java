@@ -39,7 +39,11 @@ public final class CompactionPolicy {
   /** Sweeps that may gain nothing are this far apart, for each {@code sweepBytes} of their size. */
   private static final long IDLE_SWEEP_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** The input that has waited for a split goes before the copying of the inherited runs. */
+  private static final long INHERITANCE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final RunSettings settings;
+  private final long startNanos;
   private final HashRange range;
   private long sweepHash;
   private long creditBytes;
@@ -52,6 +56,7 @@ public final class CompactionPolicy {
     this.settings = settings;
     this.range = range;
     this.sweepHash = sweepHash;
+    startNanos = nowNanos;
     sweepEndNanos = nowNanos;
   }
 
@@ -111,7 +116,7 @@ public final class CompactionPolicy {
   /** Returns the most urgent merge of logged runs, if one is due. */
   public Optional<CompactionPlan> planMerge(
       RunInventory inventory, ExpiryTimes expiryTimes, long nowNanos) {
-    long baseBytes = inventory.sumLevelBytes(BASE_LEVEL);
+    long baseBytes = inventory.estimateBaseBytes();
     // Otherwise flushes that outrun the merges of their level would postpone sweeps for ever.
     if (computeSweepDebtBytes(inventory) <= baseBytes + settings.sweepBytes()) {
       for (int level = LEVEL_COUNT - 1; level >= FLUSH_LEVEL; level--) {
@@ -154,14 +159,12 @@ public final class CompactionPolicy {
   public boolean isBacklogged(RunInventory inventory) {
     return inventory.countRuns(FLUSH_LEVEL) >= 4 * settings.mergeFanIn()
         || computeSweepDebtBytes(inventory)
-            > UPPER_RATIO * inventory.sumLevelBytes(BASE_LEVEL) + 4 * settings.sweepBytes();
+            > UPPER_RATIO * inventory.estimateBaseBytes() + 4 * settings.sweepBytes();
   }
 
   private long computeSweepDebtBytes(RunInventory inventory) {
     return Math.max(
-        0,
-        inventory.sumUpperBytes()
-            - (long) (URGENT_UPPER_RATIO * inventory.sumLevelBytes(BASE_LEVEL)));
+        0, inventory.sumUpperBytes() - (long) (URGENT_UPPER_RATIO * inventory.estimateBaseBytes()));
   }
 
   private boolean isSweepDue(
@@ -169,10 +172,13 @@ public final class CompactionPolicy {
     if (inventory.listLogged().isEmpty()) {
       return false;
     }
-    if (inventory.hasInheritedRuns() || computeSweepDebtBytes(inventory) > 0) {
+    boolean isCopyDue =
+        nowNanos - startNanos >= INHERITANCE_DELAY_NANOS
+            && !inventory.listInheritedIndexes().isEmpty();
+    if (isCopyDue || computeSweepDebtBytes(inventory) > 0) {
       return true;
     }
-    long baseBytes = inventory.sumLevelBytes(BASE_LEVEL);
+    long baseBytes = inventory.estimateBaseBytes();
     long idleNanos = IDLE_SWEEP_NANOS * (sweepBytes / settings.sweepBytes());
     boolean isIdleSweepDue = nowNanos - sweepEndNanos >= idleNanos;
     if (inventory.sumUpperBytes() > UPPER_RATIO * baseBytes

@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.run.compaction;
 
+import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.runtime.run.format.ColumnSummary;
@@ -9,6 +10,8 @@ import dev.gtflow.runtime.run.read.ExpiryTimes;
 import dev.gtflow.runtime.run.read.Run;
 import dev.gtflow.runtime.run.read.RunReference;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** The references of a store, newest first, as the compaction policy sees them. */
@@ -28,13 +31,16 @@ public record RunInventory(TaskId task, List<RunReference> references) {
         .toList();
   }
 
-  /** Returns whether a run is in another task's log. */
-  public boolean hasInheritedRuns() {
-    return references.stream()
-        .anyMatch(
-            reference ->
-                reference.run().getContent() instanceof Run.InLog stored
-                    && !stored.location().isOwnedBy(task));
+  /** Returns, for each log of another task, the first entry of the runs in it. */
+  public Map<LogId, Long> listInheritedIndexes() {
+    Map<LogId, Long> indexes = new TreeMap<>();
+    for (RunReference reference : references) {
+      if (reference.run().getContent() instanceof Run.InLog stored
+          && !stored.location().isOwnedBy(task)) {
+        indexes.merge(stored.log(), stored.location().firstIndex(), Math::min);
+      }
+    }
+    return indexes;
   }
 
   int countRuns(int level) {
@@ -43,6 +49,19 @@ public record RunInventory(TaskId task, List<RunReference> references) {
 
   long sumLevelBytes(int level) {
     return RunReference.sumRunBytes(listLevel(level));
+  }
+
+  /** Returns the size of the base level, and of the inherited records, which are older still. */
+  long estimateBaseBytes() {
+    double byteCount = (double) sumLevelBytes(Logged.BASE_LEVEL);
+    for (RunReference reference : references) {
+      if (reference.run().getContent() instanceof Run.InLog stored
+          && !stored.location().isOwnedBy(task)) {
+        RunDescriptor run = reference.run().getDescriptor();
+        byteCount += run.byteCount() * computeShare(run.hashes(), reference.range());
+      }
+    }
+    return (long) byteCount;
   }
 
   /** Returns the size of the task's own logged runs above the base. */

@@ -19,15 +19,13 @@ import java.util.TreeMap;
  * @param references newest first: of two whose ranges overlap, the earlier one hides the later
  * @param sweepHash where the next sweep starts
  * @param expiryTimes by column; entries whose expiry is not above it are deleted
- * @param pins by name, the first index that each level's log must keep
  */
 public record Manifest(
     HashRange range,
     long flushNumber,
     List<Reference> references,
     long sweepHash,
-    Map<Integer, Long> expiryTimes,
-    Map<String, long[]> pins) {
+    Map<Integer, Long> expiryTimes) {
   private static final int VERSION = 1;
   private static final WireFormat<Manifest> FORMAT = WireFormat.of(Manifest.class);
 
@@ -38,14 +36,15 @@ public record Manifest(
   public record Reference(RunDescriptor run, RunLocation location, HashRange range) {}
 
   public static Manifest createEmpty(HashRange range) {
-    return new Manifest(range, 0, List.of(), range.start(), Map.of(), Map.of());
+    return new Manifest(range, 0, List.of(), range.start(), Map.of());
   }
 
   /**
-   * Returns the manifest of a task that takes over {@code range} from {@code parents}. A column
-   * gets the lowest of their expiry times, so that no entry expires early.
+   * Returns the manifest of a task that owns {@code range}, and takes over the part {@code
+   * sharedHashes} of it from {@code parents}. A column gets the lowest of their expiry times, so
+   * that no entry expires early.
    */
-  public static Manifest inherit(HashRange range, List<Manifest> parents) {
+  public static Manifest inherit(HashRange range, HashRange sharedHashes, List<Manifest> parents) {
     List<Reference> references = new ArrayList<>();
     Map<Integer, Long> expiryTimes = new TreeMap<>();
     for (int i = 0; i < parents.size(); i++) {
@@ -56,14 +55,14 @@ public record Manifest(
       for (Reference reference : parent.references) {
         reference
             .range()
-            .intersect(range)
+            .intersect(sharedHashes)
             .ifPresent(
                 part -> references.add(new Reference(reference.run(), reference.location(), part)));
       }
       parent.expiryTimes.forEach((column, time) -> expiryTimes.merge(column, time, Math::min));
     }
     parents.forEach(parent -> expiryTimes.keySet().retainAll(parent.expiryTimes.keySet()));
-    return new Manifest(range, 0, references, range.start(), expiryTimes, Map.of());
+    return new Manifest(range, 0, references, range.start(), expiryTimes);
   }
 
   /** The content of inline runs is a view of {@code source}. */

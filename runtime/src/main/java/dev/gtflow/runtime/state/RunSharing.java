@@ -1,0 +1,110 @@
+package dev.gtflow.runtime.state;
+
+import static dev.gtflow.runtime.state.StateSection.toBytes;
+import static dev.gtflow.runtime.state.StateSection.toText;
+
+import dev.gtflow.api.codec.Text;
+import dev.gtflow.protocol.range.HashRange;
+import dev.gtflow.runtime.run.compaction.RunSettings;
+import dev.gtflow.runtime.run.format.RunWriter;
+import dev.gtflow.runtime.run.read.EntryCursor;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Lets a task start on the runs of the one task whose range contains its own, so that a split does
+ * not depend on the size of the state. Its sweeps then copy them in the background.
+ *
+ * <p>The parent's own keys lie at the first hash of its range, which is therefore not shared. Of
+ * those, the shared key and the entries of the timer indexes are copied.
+ */
+final class RunSharing {
+  private final KeyedStore store;
+  private final StoredKeys parent;
+  private final HashRange parentRange;
+  private final HashRange range;
+  private final long maxFlushBytes;
+
+  RunSharing(KeyedStore store, StoredKeys parent, RunSettings settings) {
+    this.store = store;
+    this.parent = parent;
+    parentRange = parent.runs().getRange();
+    range = store.cache.getStoredKeys().runs().getRange();
+    maxFlushBytes = settings.maxUnstoredBytes() / 4;
+  }
+
+  /** Returns whether the store can read the parent's heads as its own. It may block. */
+  boolean isPossible(List<String> columnNames, ColumnSet columns) {
+    if (!parentRange.containsRange(range)
+        || range.end() == parentRange.start() + 1
+        || !columnNames.stream()
+            .allMatch(
+                name ->
+                    columns.isDeclared(name) || store.getInternalColumns().isRemovedColumn(name))) {
+      return false;
+    }
+    EntryCursor cursor =
+        parent.runs().openScan(new HashRange(parentRange.start(), parentRange.start() + 1));
+    for (; cursor.next(); cursor.skipKey()) {
+      if (!InternalColumns.isReservedKey(toText(cursor.getKey()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  HashRange getSharedHashes() {
+    return new HashRange(Math.max(range.start(), parentRange.start() + 1), range.end());
+  }
+
+  /**
+   * Returns this task's part of a count of the parent, as an estimate. The parts of all its
+   * successors add up to the count.
+   */
+  long estimateShare(long count) {
+    return scaleCount(count, range.end()) - scaleCount(count, range.start());
+  }
+
+  /** Copies the shared key and this task's timers, once the store has the shared runs. */
+  CompletableFuture<Void> copyTaskKeys() {
+    new RunImport(store, store.getLog(), parent).importSharedKey();
+    EntryCursor entries =
+        parent.runs().openKeyCursor(parent.computeHash(TimerIndex.KEY), toBytes(TimerIndex.KEY));
+    StoredKeys own = store.cache.getStoredKeys();
+    return store
+        .getLog()
+        .runSteps(() -> flushTimerEntries(entries, own))
+        .thenRun(() -> store.cache.timerIndexes.forEach(index -> index.restoreIndex(own)));
+  }
+
+  /** Returns whether entries may remain. */
+  private boolean flushTimerEntries(EntryCursor entries, StoredKeys own) {
+    RunWriter writer = own.runs().startFlush();
+    writer.startKey(own.computeHash(TimerIndex.KEY), toBytes(TimerIndex.KEY));
+    boolean hasEntry = true;
+    boolean isEmpty = true;
+    while (hasEntry && (isEmpty || writer.getByteCount() < maxFlushBytes)) {
+      hasEntry = entries.next();
+      if (hasEntry && isLocalTimer(toText(entries.getSubkey()))) {
+        StoredKeys.writeEntry(
+            writer, entries.getColumn(), toText(entries.getSubkey()), toText(entries.getValue()));
+        isEmpty = false;
+      }
+    }
+    if (!isEmpty) {
+      store.getLog().addImportedFlush(writer);
+    }
+    return hasEntry;
+  }
+
+  private boolean isLocalTimer(Text subkey) {
+    return store.getLog().isImportedKey(subkey.slice(Long.BYTES, subkey.getLength()));
+  }
+
+  private long scaleCount(long count, long hash) {
+    return Math.round(
+        count
+            * ((double) (hash - parentRange.start())
+                / (double) (parentRange.end() - parentRange.start())));
+  }
+}
