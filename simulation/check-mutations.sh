@@ -25,7 +25,7 @@ run_seeds() {
   done
 }
 source "$(dirname "$0")/../config/mutations.sh"
-mvn -B -q -Dquick -Dmaven.test.skip -pl simulation -am package >build.log
+$is_dry_run || mvn -B -q -Dquick -Dmaven.test.skip -pl simulation -am package >build.log
 
 check_mutation release_before_durable OutboundChannel \
   'return new CheckpointSection(' 'release.run(); return new CheckpointSection('
@@ -55,6 +55,10 @@ check_mutation source_does_not_deduplicate SourceReceiver \
   'return Optional.of(Code.PROGRESS);' 'if (!batch.records().isEmpty()) queue.submit(batch.records(), (slice, count, isLast) -> {}); return Optional.of(Code.PROGRESS);'
 check_mutation snapshot_omits_producers ProducerTable \
   'streamEntries().forEach(entry -> snapshotIds.add(entry.id));' ''
+check_mutation merge_keeps_highest_producer_position ProducerImport \
+  '.min(Comparator' '.max(Comparator'
+check_mutation merge_omits_producer_subranges ProducerImport \
+  'InheritedPositions(subranges,' 'InheritedPositions(List.of(),'
 check_mutation relay_forwards_before_durable RelayOutbox \
   'added.values().removeIf(List::isEmpty);' 'added.values().removeIf(List::isEmpty); forwardBatches(Map.copyOf(added), false); added.clear();'
 check_mutation relay_answers_before_durable RelayBuffer \

@@ -48,7 +48,7 @@ check_mutation wiped_counts_as_healthy MemberSelector \
 check_mutation journal_is_not_synced JournalWriter \
   'syncFile(file);' ''
 check_mutation confirmation_quorum_too_small OwnershipConfirmer \
-  '< delay.segment().writeQuorum()' '< 1'
+  '>= delay.segment().writeQuorum()' '>= 1'
 check_mutation torn_batch_is_kept FileScanner \
   'if (!shard.header().matchesData(' 'if (false && !shard.header().matchesData('
 check_mutation second_header_is_ignored FileScanner \

@@ -26,7 +26,8 @@ final class DiskFaults {
     UNREADABLE_FILE,
     UNREADABLE_SECTORS,
     HUNG,
-    SLOW
+    SLOW,
+    SLOW_READS
   }
 
   private enum Corruption {
@@ -61,6 +62,12 @@ final class DiskFaults {
     schedule.applyTemporarily(
         () -> disk.setMaxSyncLatency(schedule.drawDuration().dividedBy(2)),
         () -> disk.setMaxSyncLatency(NORMAL_SYNC_LATENCY));
+  }
+
+  void slowDownReads(SimulatedNode node) {
+    SimulatedDisk disk = node.getDisk();
+    schedule.applyTemporarily(
+        () -> disk.setExtraReadDelay(drawReadDelay()), () -> disk.setExtraReadDelay(Duration.ZERO));
   }
 
   void fillDisk(SimulatedNode node) {
@@ -172,6 +179,10 @@ final class DiskFaults {
         disk.setMaxSyncLatency(schedule.drawDuration());
         schedule.recordLastingSlowDisk();
       }
+      case SLOW_READS -> {
+        disk.setExtraReadDelay(drawReadDelay());
+        schedule.recordLastingSlowDisk();
+      }
     }
     if (fault == LastingFault.UNREADABLE_FILE || fault == LastingFault.UNREADABLE_SECTORS) {
       schedule.markFaultLatent();
@@ -187,6 +198,7 @@ final class DiskFaults {
           disk.failReadsIf(path -> false);
           disk.hangFor(Duration.ZERO);
           disk.setMaxSyncLatency(NORMAL_SYNC_LATENCY);
+          disk.setExtraReadDelay(Duration.ZERO);
           if (fault == LastingFault.HUNG) {
             server.getProcess().losePower();
           } else if (fault == LastingFault.UNREADABLE_SECTORS) {
@@ -194,6 +206,11 @@ final class DiskFaults {
                 random.nextBoolean() ? disk.copy() : schedule.getSimulator().createDisk());
           }
         });
+  }
+
+  /** At most 250 ms, since a read that has begun outlasts the fault, and one action has many. */
+  private Duration drawReadDelay() {
+    return schedule.drawDuration().dividedBy(32);
   }
 
   private void flipHeaderBit(SimulatedNode server, SimulatedDisk.Write write) {

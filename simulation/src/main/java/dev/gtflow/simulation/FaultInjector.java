@@ -97,6 +97,7 @@ final class FaultInjector {
       case TRIGGERED_FAULTS ->
           triggers.disturbOperation(() -> injectFault(schedule.choose(STIMULI)));
       case SLOW_DISK -> disks.slowDisk(node);
+      case SLOW_READS -> disks.slowDownReads(node);
       case FULL_DISK -> disks.fillDisk(node);
       case EMPTY_DISK -> schedule.reserveServer().ifPresent(disks::emptyDisk);
       case OLD_DISK, TRUNCATED_FILE, FLIPPED_BIT ->

@@ -26,6 +26,7 @@ enum Feature {
   STATE_MIGRATION("runtime.chain.StateMigration#convertState"),
   RELAY_TIMEOUT("protocol.overlay.Overlay#handleTimeout"),
   RELAY_DETOUR("protocol.overlay.RelaySelector#findDetour"),
+  PRODUCER_IMPORT("runtime.source.ProducerImport$MergedRow#toRow"),
   DEAD_LETTER("runtime.chain.DeadLetterGuard#createDeadLetter"),
   TIMER("simulation.jobs.Deferrer#onTimer"),
   IDLE_TIMER("api.library.WindowOperator#closeIdleWindow"),

@@ -44,6 +44,7 @@ public final class SimulatedDisk implements Disk {
   private Predicate<String> failsRead = path -> false;
   private Predicate<String> failsWrite = path -> false;
   private Consumer<String> writeListener = path -> {};
+  private long extraReadNanos;
   private long hangEndNanos;
   private long writtenByteCount;
   private long syncCount;
@@ -139,6 +140,11 @@ public final class SimulatedDisk implements Disk {
   /** Makes each sync take between a tenth of {@code latency} and all of it. */
   public void setMaxSyncLatency(Duration latency) {
     maxSyncNanos = latency.toNanos();
+  }
+
+  /** Raises this disk's greatest read latency above {@link Simulator#setMaxDiskReadDelay}. */
+  public void setExtraReadDelay(Duration delay) {
+    extraReadNanos = delay.toNanos();
   }
 
   /** Cuts the power during the next sync, when there are writes to lose. */
@@ -306,7 +312,7 @@ public final class SimulatedDisk implements Disk {
       if (failsRead.test(path) || !content.isReadable((int) position, target.remaining())) {
         throw new IOException("Input/output error");
       }
-      long maxDelayNanos = simulator.getMaxDiskReadDelay().toNanos();
+      long maxDelayNanos = simulator.getMaxDiskReadDelay().toNanos() + extraReadNanos;
       if (maxDelayNanos > 0
           && SimulatedProcess.findRunning().isPresent()
           && content.moveReadWindow((int) position, target.remaining())) {
