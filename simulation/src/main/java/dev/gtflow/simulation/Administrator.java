@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class Administrator {
   private static final Logger LOG = LoggerFactory.getLogger(Administrator.class);
   private static final Duration NODE_CHANGE_TIMEOUT = Duration.ofMinutes(3);
+  private static final int REWRITTEN_KEY_COUNT = 16;
   private static final String TEMPORARY_JOB = "temporary";
 
   private final SimulatedCluster cluster;
@@ -106,6 +108,17 @@ final class Administrator {
     startCommand(
         "repartition",
         () -> tolerateAbandonment(this::requestRepartitioning, AdminErrors.REPARTITION_FAILED));
+  }
+
+  void rewriteStates() {
+    startCommand(
+        "state get and set",
+        () ->
+            CompletableFuture.allOf(
+                Stream.generate(() -> job.drawStateRewrite(random))
+                    .limit(REWRITTEN_KEY_COUNT)
+                    .map(rewrite -> rewrite.rewriteState(admin, job.getJobName()))
+                    .toArray(CompletableFuture<?>[]::new)));
   }
 
   /** Requires the last change that the cluster abandoned to succeed, now that faults have ended. */

@@ -111,4 +111,11 @@ record ChannelTypesSpec(boolean isTimed) implements JobSpec {
   public Map<String, Integer> drawStageCounts(RandomGenerator random) {
     return Map.of("number", random.nextInt(1, 4), "scatter", random.nextInt(1, 3));
   }
+
+  @Override
+  public StateRewrite drawStateRewrite(RandomGenerator random) {
+    List<String> stageNames = List.of("stamp", "deduplicate", "defer", "reorder");
+    return new StateRewrite(
+        stageNames.get(random.nextInt(stageNames.size())), "p0-" + random.nextInt(MIN_KEY_COUNT));
+  }
 }

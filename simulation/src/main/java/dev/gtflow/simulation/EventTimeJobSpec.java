@@ -89,6 +89,11 @@ final class EventTimeJobSpec implements JobSpec {
   }
 
   @Override
+  public StateRewrite drawStateRewrite(RandomGenerator random) {
+    return StateRewrite.drawStage(stages, input.drawDevice(random), random);
+  }
+
+  @Override
   public String toString() {
     return "the event-time job " + model.describeSteps();
   }

@@ -132,6 +132,7 @@ final class FaultInjector {
         simulator.schedule(schedule.drawDuration().toNanos() / 16, () -> trigger.complete(null));
         administrator.startAndAbortChange(trigger);
       }
+      case STATE_REWRITE -> administrator.rewriteStates();
       case SLOW_STAGES -> {
         Duration duration = schedule.drawDuration();
         schedule.applyFor(

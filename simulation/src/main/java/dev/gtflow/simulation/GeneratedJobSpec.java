@@ -107,6 +107,11 @@ final class GeneratedJobSpec implements JobSpec {
   }
 
   @Override
+  public StateRewrite drawStateRewrite(RandomGenerator random) {
+    return StateRewrite.drawStage(stages, input.drawKey("k", random), random);
+  }
+
+  @Override
   public Duration getIdleTimerDelay() {
     return model.getWindowDepth() == 0
         ? Duration.ZERO

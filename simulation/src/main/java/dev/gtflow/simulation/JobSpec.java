@@ -32,6 +32,8 @@ interface JobSpec {
   /** Returns the partition counts of some stages, for a repartitioning. */
   Map<String, Integer> drawStageCounts(RandomGenerator random);
 
+  StateRewrite drawStateRewrite(RandomGenerator random);
+
   /** Returns how long the job's idle timers may delay its output after progress has resumed. */
   default Duration getIdleTimerDelay() {
     return Duration.ZERO;

@@ -50,6 +50,10 @@ public final class EventTimeInput {
     return source.equals("stated") ? lateLines : List.of();
   }
 
+  public String drawDevice(RandomGenerator generator) {
+    return "d" + devices.drawIndex(generator);
+  }
+
   public List<String> drawLines(String source) {
     return drawLines(source, EventTimeJob.GATEWAYS, random.nextInt(1, 50));
   }
@@ -110,7 +114,7 @@ public final class EventTimeInput {
       Line line =
           random.nextInt(15) == 0
               ? new Line(gateway, "wrong-clock", time.plus(Duration.ofDays(4000)), 1)
-              : new Line(gateway, "d" + devices.drawIndex(random), time, random.nextInt(100));
+              : new Line(gateway, drawDevice(random), time, random.nextInt(100));
       boolean isLate =
           isStated
               && line.time()

@@ -41,6 +41,14 @@ public final class GeneratedInput {
     return List.of(original, new Copy(original::takeUncopiedLines));
   }
 
+  public String drawKey(String keyPrefix, RandomGenerator random) {
+    return formatKey(keyPrefix, keys.drawIndex(random));
+  }
+
+  private static String formatKey(String keyPrefix, int index) {
+    return keyPrefix + (index == 0 ? "" : index) + KEY_SUFFIXES.get(index % KEY_SUFFIXES.size());
+  }
+
   private final class Original implements LineGenerator {
     private final String keyPrefix;
     private final RandomGenerator random;
@@ -69,7 +77,7 @@ public final class GeneratedInput {
     public List<String> drawAuditLines() {
       return drawItems(
           IntStream.range(0, keys.keyCount())
-              .filter(index -> modelsByKey.containsKey(formatKey(index))),
+              .filter(index -> modelsByKey.containsKey(formatKey(keyPrefix, index))),
           /* isAudit= */ true);
     }
 
@@ -91,15 +99,11 @@ public final class GeneratedInput {
     }
 
     private String drawLine(int keyIndex, boolean isAudit) {
-      String key = formatKey(keyIndex);
+      String key = formatKey(keyPrefix, keyIndex);
       KeyModel model = modelsByKey.computeIfAbsent(key, unused -> job.createKeyModel());
       Item item = new Item(key, model.getInputCount() + 1L, random.nextInt(), isAudit);
       model.addInput(item);
       return item.toString();
-    }
-
-    private String formatKey(int index) {
-      return keyPrefix + (index == 0 ? "" : index) + KEY_SUFFIXES.get(index % KEY_SUFFIXES.size());
     }
   }
 

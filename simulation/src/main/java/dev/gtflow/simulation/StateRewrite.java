@@ -1,0 +1,59 @@
+package dev.gtflow.simulation;
+
+import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.api.internal.graph.StageKind;
+import dev.gtflow.client.admin.AdminClient;
+import dev.gtflow.protocol.admin.AccessState;
+import dev.gtflow.protocol.net.RequestException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets one key's state and sets it to the same version and content. That must not change the job's
+ * output, whether it succeeds or not.
+ */
+record StateRewrite(String stageName, String key) {
+  private static final Set<String> EXPECTED_CODES =
+      Set.of(AccessState.STATE_CHANGED, AccessState.OUTCOME_UNKNOWN);
+
+  /** Draws one of the {@code stages} that have state for a key of type string. */
+  static StateRewrite drawStage(List<Stage> stages, String key, RandomGenerator random) {
+    List<Stage> keyed =
+        stages.stream()
+            .filter(stage -> stage.kind() != StageKind.SOURCE && stage.kind() != StageKind.SINK)
+            .filter(
+                stage ->
+                    stage
+                        .key()
+                        .filter(spec -> spec.schema().kind() == Schema.Kind.STRING)
+                        .isPresent())
+            .toList();
+    return new StateRewrite(keyed.get(random.nextInt(keyed.size())).name(), key);
+  }
+
+  CompletableFuture<Void> rewriteState(AdminClient admin, String jobName) {
+    return admin
+        .accessState(new AccessState(jobName, stageName, key, Optional.empty()))
+        .thenCompose(
+            state ->
+                admin.accessState(
+                    new AccessState(jobName, stageName, key, Optional.of(state.json()))))
+        .<Void>thenApply(replaced -> null)
+        .exceptionally(StateRewrite::tolerateRefusal);
+  }
+
+  private static @Nullable Void tolerateRefusal(Throwable cause) {
+    RequestException failure = RequestException.from(cause);
+    if (failure.isTransient()
+        || EXPECTED_CODES.contains(failure.getCode())
+        || String.valueOf(failure.getMessage()).contains("the key has more than")) {
+      return null;
+    }
+    throw failure;
+  }
+}
