@@ -7,7 +7,7 @@ set -euo pipefail
 seed_count=${2:-2000}
 thread_count=${3:-$(nproc)}
 source_directories=(client/src/main runtime/src/main server/src/main protocol/src/main)
-job_kinds=CHANNEL_TYPES
+options=(--jobs CHANNEL_TYPES)
 # Compiles only the mutated class. A seed counts only if it passes without that class.
 run_seeds() {
   local classes_directory=$PWD/mutated-classes failure seed
@@ -17,11 +17,11 @@ run_seeds() {
   for ((first_seed = 0, count = thread_count; first_seed < seed_count; first_seed += count, count *= 2)); do
     while read -r failure; do
       seed=${failure//[!0-9:]/}
-      if simulation/simulate --jobs "$job_kinds" "${seed%%:*}" 1 >/dev/null; then
+      if simulation/simulate "${options[@]}" "${seed%%:*}" 1 >/dev/null; then
         echo "$failure"
         return
       fi
-    done < <(CLASSPATH=$classes_directory simulation/simulate --jobs "$job_kinds" "$first_seed" "$count" "$thread_count" | grep '^seed ')
+    done < <(CLASSPATH=$classes_directory simulation/simulate "${options[@]}" "$first_seed" "$count" "$thread_count" | grep '^seed ')
   done
 }
 source "$(dirname "$0")/../config/mutations.sh"
@@ -55,10 +55,6 @@ check_mutation source_does_not_deduplicate SourceReceiver \
   'return Optional.of(Code.PROGRESS);' 'if (!batch.records().isEmpty()) queue.submit(batch.records(), (slice, count, isLast) -> {}); return Optional.of(Code.PROGRESS);'
 check_mutation snapshot_omits_producers ProducerTable \
   'streamEntries().forEach(entry -> snapshotIds.add(entry.id));' ''
-check_mutation merge_keeps_highest_producer_position ProducerImport \
-  '.min(Comparator' '.max(Comparator'
-check_mutation merge_omits_producer_subranges ProducerImport \
-  'InheritedPositions(subranges,' 'InheritedPositions(List.of(),'
 check_mutation relay_forwards_before_durable RelayOutbox \
   'added.values().removeIf(List::isEmpty);' 'added.values().removeIf(List::isEmpty); forwardBatches(Map.copyOf(added), false); added.clear();'
 check_mutation relay_answers_before_durable RelayBuffer \
@@ -76,7 +72,13 @@ check_mutation rollback_is_ignored DiskClaim \
 check_mutation foreign_cluster_is_accepted ProcessIdentity \
   'boolean isForeign =' 'boolean isForeign = false &&'
 
-job_kinds=GENERATED
+options=(--jobs CHANNEL_TYPES --faults REPARTITION)
+check_mutation merge_keeps_highest_producer_position ProducerImport \
+  '.min(Comparator' '.max(Comparator'
+check_mutation merge_omits_producer_subranges ProducerImport \
+  'InheritedPositions(subranges,' 'InheritedPositions(List.of(),'
+
+options=(--jobs GENERATED)
 check_mutation failed_invocation_keeps_state DeadLetterGuard \
   'store.rollBackTransaction();' 'store.commitTransaction();'
 check_mutation failed_invocation_keeps_output DeadLetterGuard \
@@ -110,7 +112,7 @@ check_mutation migration_keeps_row_order StateMigration \
 check_mutation migration_omits_timers StateMigration \
   '.flatMap(stage -> stage.findState(' '.filter(stage -> state.kind() != StateSpec.Kind.TIMER).flatMap(stage -> stage.findState('
 
-job_kinds=EVENT_TIME
+options=(--jobs EVENT_TIME)
 check_mutation mark_ignores_slow_senders SenderMarks \
   'return millis;' 'return Arrays.stream(marks).max().orElseThrow();'
 check_mutation mark_overtakes_timers MarkTracker \
