@@ -55,6 +55,18 @@ check_mutation source_does_not_deduplicate SourceReceiver \
   'return Optional.of(Code.PROGRESS);' 'if (!batch.records().isEmpty()) queue.submit(batch.records(), (slice, count, isLast) -> {}); return Optional.of(Code.PROGRESS);'
 check_mutation snapshot_omits_producers ProducerTable \
   'streamEntries().forEach(entry -> snapshotIds.add(entry.id));' ''
+check_mutation source_accepts_gap SourceReceiver \
+  'batch.start().sequence() > received.sequence()' 'false'
+check_mutation import_drops_subranges ProducerImport \
+  'new InheritedPositions(subranges,' 'new InheritedPositions(List.of(),'
+check_mutation import_keeps_highest_position ProducerImport \
+  '.min(Comparator' '.max(Comparator'
+check_mutation producer_resends_stored_records StoredRanges \
+  'records.getSequence(index) < sequences[pieceIndex]' 'false'
+check_mutation relay_ignores_lost_records OpenRequests \
+  'if (!lost.isEmpty())' 'if (false)'
+check_mutation relay_resends_stored_records OpenRequests \
+  'Math.max(start.value(), storedEnd)' 'start.value()'
 check_mutation relay_forwards_before_durable RelayOutbox \
   'added.values().removeIf(List::isEmpty);' 'added.values().removeIf(List::isEmpty); forwardBatches(Map.copyOf(added), false); added.clear();'
 check_mutation relay_answers_before_durable RelayBuffer \
@@ -135,11 +147,17 @@ check_mutation channel_checkpoints_queued_input LinkReceiver \
 
 # A superseded client stops at its probe, so its claim arrives only if it was paused between the two.
 run_seeds() {
-  mvn -B -q -Dquick -pl runtime -am test -Dtest=ProducerProtocolTest -Dsurefire.failIfNoSpecifiedTests=false
+  mvn -B -q -Dquick -pl runtime -am test -Dtest=ProducerProtocolTest,ClientFaultTest -Dsurefire.failIfNoSpecifiedTests=false
 }
 check_mutation producer_epoch_is_ignored ProducerRegistrar \
   'request.instanceId() != entry.registration.instanceId()' 'false'
 check_mutation older_producer_epoch_is_granted ProducerRegistrar \
   'request.producerEpoch() > entry' 'request.producerEpoch() != entry'
+check_mutation checkpoint_in_batch_skips_its_rest SourceReceiver \
+  'batch.end().withSequence(skipSequences(recordCount))' 'batch.end()'
+check_mutation stream_checksum_is_ignored StreamVerifier \
+  'actualChecksum != storedChecksum' 'false'
+check_mutation token_coverage_is_ignored ProducerSequence \
+  'storedSequence < sequence' 'false'
 
 exit $((undetected_count > 0))

@@ -1,120 +1,106 @@
 package dev.gtflow.client.producer;
 
 import dev.gtflow.protocol.ingest.ProducerPosition;
+import dev.gtflow.protocol.ingest.SequenceCursor;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.range.RangeLookup;
 import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.WireWriter;
-import java.util.List;
+import java.util.Collection;
 
 /** Copies records into exactly sized batches, one or more for each of their hash ranges. */
 final class BatchSplitter {
   private static final int MAX_BATCH_BYTES = 256 << 10;
   private static final byte[] NO_BYTES = {};
 
-  /** Builds one range's part of one append. */
-  private static final class PartBuilder {
+  private static final class BatchBuilder {
     final PartitionStream stream;
-    final StreamPosition end;
-    final int[] routingHashes;
-    final WireWriter gaps;
-    int recordCount;
-    long nextSequence;
 
-    /** Bytes of records that are in no finished batch. */
+    /** Bytes of this range's records that are in no finished batch. */
     int remainingBytes;
 
     byte[] array = NO_BYTES;
     int length;
+    long nextSequence;
+
+    // The batch's part of the array of gaps that all ranges share.
     int gapsStart;
+    int gapsEnd;
 
-    PartBuilder(
-        PartitionStream stream,
-        StreamPosition end,
-        int totalCount,
-        int totalBytes,
-        int bytesPerGap) {
+    BatchBuilder(PartitionStream stream) {
       this.stream = stream;
-      this.end = end;
-      routingHashes = new int[totalCount];
-      gaps = new WireWriter(totalCount * bytesPerGap + 2 * Long.BYTES);
-      remainingBytes = totalBytes;
-      nextSequence = stream.getEndSequence();
     }
 
-    void addRecord(RecordBuffer records, int index) {
-      int start = records.getStart(index);
-      int recordBytes = records.getEnd(index) - start;
-      long sequence = records.getSequence(index);
-      if (recordBytes > array.length - length) {
-        if (length > 0) {
-          finishBatch(sequence);
-        }
-        array = new byte[Math.max(recordBytes, Math.min(remainingBytes, MAX_BATCH_BYTES))];
-      }
-      System.arraycopy(records.getArray(), start, array, length, recordBytes);
-      length += recordBytes;
-      gaps.writeVarLong(sequence - nextSequence);
-      nextSequence = sequence + 1;
-      routingHashes[recordCount++] = records.getRoutingHash(index);
-    }
-
-    void finishPart(Span span) {
-      long lastSequence = nextSequence - 1;
-      finishBatch(end.recordCount());
-      stream.addPart(new PartitionStream.Part(span, end, lastSequence, routingHashes));
-    }
-
-    private void finishBatch(long endSequence) {
+    void finishBatch(ProducerPosition end, byte[] gaps) {
       stream.addBatch(
-          new ProducerPosition(endSequence, end.recordCount(), end.hash()),
-          gaps.toBytes().slice(gapsStart, gaps.getSize() - gapsStart),
-          new Bytes(array, 0, length));
-      nextSequence = endSequence;
-      gapsStart = gaps.getSize();
+          end, new Bytes(gaps, gapsStart, gapsEnd - gapsStart), new Bytes(array, 0, length));
+      nextSequence = end.sequence();
+      gapsStart = gapsEnd;
       remainingBytes -= length;
+      array = NO_BYTES;
       length = 0;
     }
   }
 
   private final RangeLookup ranges;
-  private final List<PartitionStream> streams;
+  private final BatchBuilder[] builders;
 
   /** Takes the streams in the order of the entries of {@code rangeMap}. */
-  BatchSplitter(RangeMap rangeMap, List<PartitionStream> streams) {
+  BatchSplitter(RangeMap rangeMap, Collection<PartitionStream> streams) {
     ranges = new RangeLookup(rangeMap);
-    this.streams = streams;
+    builders = streams.stream().map(BatchBuilder::new).toArray(BatchBuilder[]::new);
   }
 
   /** Adds those records of an append that no range has. The stream is at {@code end} after it. */
-  @SuppressWarnings("NullAway") // Each range with a record has a builder.
   void splitRecords(RecordBuffer records, StreamPosition end, Span span) {
-    int recordCount = records.getRecordCount();
-    int[] counts = new int[streams.size()];
-    int[] byteCounts = new int[streams.size()];
-    for (int index = 0; index < recordCount; index++) {
-      int rangeIndex = ranges.selectIndex(records.getRoutingHash(index));
-      counts[rangeIndex]++;
-      byteCounts[rangeIndex] += records.getEnd(index) - records.getStart(index);
+    byte[] gaps = new byte[measureBatches(records)];
+    ProducerPosition endPosition = new ProducerPosition(end);
+    for (int index = 0; index < records.getRecordCount(); index++) {
+      BatchBuilder builder = builders[ranges.selectIndex(records.getRoutingHash(index))];
+      int start = records.getStart(index);
+      int length = records.getEnd(index) - start;
+      long sequence = records.getSequence(index);
+      if (length > builder.array.length - builder.length) {
+        if (builder.length > 0) {
+          builder.finishBatch(endPosition.withSequence(sequence), gaps);
+        }
+        builder.array =
+            new byte[Math.max(length, Math.min(builder.remainingBytes, MAX_BATCH_BYTES))];
+      }
+      System.arraycopy(records.getArray(), start, builder.array, builder.length, length);
+      builder.length += length;
+      builder.gapsEnd =
+          SequenceCursor.writeGap(gaps, builder.gapsEnd, sequence - builder.nextSequence);
+      builder.nextSequence = sequence + 1;
     }
-    PartBuilder[] builders = new PartBuilder[streams.size()];
-    for (int index = 0; index < builders.length; index++) {
-      if (counts[index] > 0) {
-        // A varint of one byte holds a gap below 128, which a range with a 16th of the records
-        // rarely exceeds.
-        int bytesPerGap = counts[index] >= recordCount / 16 ? 1 : 2;
-        builders[index] =
-            new PartBuilder(streams.get(index), end, counts[index], byteCounts[index], bytesPerGap);
+    for (BatchBuilder builder : builders) {
+      if (builder.length > 0) {
+        span.addPart(builder.stream, builder.nextSequence);
+        builder.finishBatch(endPosition, gaps);
       }
     }
-    for (int index = 0; index < recordCount; index++) {
-      builders[ranges.selectIndex(records.getRoutingHash(index))].addRecord(records, index);
+  }
+
+  /** Gives each builder its size and its part of the gaps, and returns the size of all gaps. */
+  private int measureBatches(RecordBuffer records) {
+    for (BatchBuilder builder : builders) {
+      builder.nextSequence = builder.stream.getEndSequence();
+      builder.gapsEnd = 0;
     }
-    for (PartBuilder builder : builders) {
-      if (builder != null) {
-        builder.finishPart(span);
-      }
+    for (int index = 0; index < records.getRecordCount(); index++) {
+      BatchBuilder builder = builders[ranges.selectIndex(records.getRoutingHash(index))];
+      long sequence = records.getSequence(index);
+      builder.remainingBytes += records.getEnd(index) - records.getStart(index);
+      builder.gapsEnd += SequenceCursor.countGapBytes(sequence - builder.nextSequence);
+      builder.nextSequence = sequence + 1;
     }
+    int gapBytes = 0;
+    for (BatchBuilder builder : builders) {
+      builder.nextSequence = builder.stream.getEndSequence();
+      builder.gapsStart = gapBytes;
+      gapBytes += builder.gapsEnd;
+      builder.gapsEnd = builder.gapsStart;
+    }
+    return gapBytes;
   }
 }

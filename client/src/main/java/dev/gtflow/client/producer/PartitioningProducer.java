@@ -331,7 +331,6 @@ public abstract class PartitioningProducer {
             session,
             this::runGuarded,
             sender -> {
-              getSequence().finishAcknowledgedParts(sender.getTask());
               reportAcknowledgments();
               capacityListener.run();
             });
@@ -409,7 +408,7 @@ public abstract class PartitioningProducer {
     stopSenders();
     subscription.cancel();
     session.cancelHandshake();
-    getStreams().forEach(PartitionStream::removeRecords);
+    getStreams().forEach(stream -> stream.sender.removeBatches());
     opened.completeExceptionally(cause);
     while (!flushes.isEmpty()) {
       flushes.remove().future().completeExceptionally(cause);

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -28,7 +29,6 @@ import java.util.TreeMap;
  * from the first handshake on. See journal/producer-sequences.md.
  */
 final class ProducerSequence {
-  private static final int SPAN_ENTRY_BYTES = 80;
 
   private final ProducerSession session;
   private final ProducerSettings settings;
@@ -37,7 +37,7 @@ final class ProducerSequence {
   private final StreamVerifier verifier;
   private final Deque<Span> spans = new ArrayDeque<>();
 
-  /** See {@link StreamCoverage#sequences}. */
+  /** See {@link StreamCoverage#sequences}. It lacks the streams' own, which change more often. */
   private final RangeTable<Long> acknowledgedSequences = new RangeTable<>(0L);
 
   /**
@@ -116,7 +116,7 @@ final class ProducerSequence {
   }
 
   SequencePrefix getAcknowledgedPrefix() {
-    List<RangeSequence> sequences = RangeSequence.listPieces(acknowledgedSequences, 0);
+    List<RangeSequence> sequences = listAcknowledgedSequences();
     if (!sequences.isEmpty()) {
       return new SequencePrefix(
           getAcknowledgedCount(),
@@ -156,8 +156,7 @@ final class ProducerSequence {
     stored = new StoredRanges(session.routes, states);
     getStreams()
         .forEach(stream -> requireStored(stream.range, stream.sender.getAcknowledgedSequence()));
-    List<UnacknowledgedRecords> unacknowledged =
-        getStreams().stream().map(PartitionStream::removeRecords).toList();
+    UnacknowledgedRecords unacknowledged = removeRecords(getStreams());
     splitter = createStreams(source, states);
     rerouteRecords(unacknowledged);
   }
@@ -165,16 +164,12 @@ final class ProducerSequence {
   /** Takes the grant of a task that was suspended. An earlier instance may have used it since. */
   void acceptGrant(TaskId task, ProducerRequest.Response grant) {
     PartitionStream stream = requireNonNull(streams.get(task));
-    UnacknowledgedRecords unacknowledged = stream.removeRecords();
+    UnacknowledgedRecords unacknowledged = removeRecords(List.of(stream));
     stream.acceptGrant(grant);
     ungrantedCount--;
     stored.addResponse(stream.range, grant);
     expectStoredPrefixes(stream.range);
-    rerouteRecords(List.of(unacknowledged));
-  }
-
-  void finishAcknowledgedParts(TaskId task) {
-    requireNonNull(streams.get(task)).finishAcknowledgedParts();
+    rerouteRecords(unacknowledged);
   }
 
   /** Adds at least one record. {@code ownChecksum} applies to records with their own numbers. */
@@ -191,14 +186,15 @@ final class ProducerSequence {
         settings.hasOwnSequences()
             ? new StreamPosition(appendedCount, ownChecksum)
             : verifier.getPosition();
-    int previousPendingCount = span.pendingCount;
-    routeRecords(remaining, span.end, span);
-    // Behind a stalled range, the span retains an entry for each of the others.
-    int addedBytes = (span.pendingCount - previousPendingCount) * SPAN_ENTRY_BYTES;
-    span.byteCount += addedBytes;
-    spanBytes += addedBytes;
+    spanBytes -= span.computeCost();
+    remaining = stored.removeStoredRecords(remaining, span);
+    if (remaining.getRecordCount() > 0) {
+      span.addAppend(remaining);
+      splitter.splitRecords(remaining, span.end, span);
+    }
+    spanBytes += span.computeCost();
     isSpanOpen = getOverlapCount() > 0;
-    if (isSpanOpen && session.batchBytes > maxPinnedBytes) {
+    if (isSpanOpen && session.batchBytes + spanBytes > maxPinnedBytes) {
       throw new RequestException(
           ProducerErrors.UNVERIFIABLE_REPEAT,
           ("new records have filled the buffer, but %s that producer \"%s\" already sent were not repeated;"
@@ -210,11 +206,12 @@ final class ProducerSequence {
   /** Extends the acknowledged prefix as far as possible, and returns whether it grew. */
   boolean advancePrefix() {
     long previousCount = getAcknowledgedCount();
-    while (!spans.isEmpty() && spans.element().pendingCount == 0 && getOverlapCount() == 0) {
+    while (!spans.isEmpty() && spans.element().isAcknowledged() && getOverlapCount() == 0) {
       Span span = spans.remove();
       span.storedSequences.forEach(this::raiseAcknowledgedSequence);
       acknowledged = span.end;
-      spanBytes -= span.byteCount;
+      span.finishParts();
+      spanBytes -= span.computeCost();
     }
     verifier.removeHistoryBefore(getAcknowledgedCount());
     session.recordCapacity(getBufferedBytes() < settings.bufferBytes());
@@ -239,8 +236,7 @@ final class ProducerSequence {
   private BatchSplitter createStreams(
       JobEndpoints.Endpoint source, Map<TaskId, ProducerRequest.Response> states) {
     // A range that has lost acknowledged records would take the next batch for complete.
-    RangeSequence.listPieces(acknowledgedSequences, 0)
-        .forEach(each -> requireStored(each.range(), each.sequence()));
+    listAcknowledgedSequences().forEach(each -> requireStored(each.range(), each.sequence()));
     expectStoredPrefixes(HashRange.FULL);
     int groupId = source.getCurrentGeneration().groupId();
     RangeMap rangeMap = session.routes.getRangeMap(groupId);
@@ -253,7 +249,7 @@ final class ProducerSequence {
     }
     ungrantedCount =
         (int) getStreams().stream().filter(stream -> !stream.sender.hasGrant()).count();
-    return new BatchSplitter(rangeMap, List.copyOf(getStreams()));
+    return new BatchSplitter(rangeMap, getStreams());
   }
 
   private void expectStoredPrefixes(HashRange range) {
@@ -271,13 +267,28 @@ final class ProducerSequence {
     }
   }
 
-  private void rerouteRecords(List<UnacknowledgedRecords> unacknowledged) {
-    UnacknowledgedRecords.mergeRecords(
-        unacknowledged, (part, records) -> routeRecords(records, part.end(), part.span()));
+  private UnacknowledgedRecords removeRecords(Collection<PartitionStream> removed) {
+    Set<PartitionStream> removedSet = Set.copyOf(removed);
+    spans.forEach(span -> span.removeParts(removedSet));
+    return new UnacknowledgedRecords(removed);
   }
 
-  private void routeRecords(RecordBuffer records, StreamPosition end, Span span) {
-    splitter.splitRecords(stored.removeStoredRecords(records, span), end, span);
+  private void rerouteRecords(UnacknowledgedRecords unacknowledged) {
+    spanBytes = 0;
+    for (Span span : spans) {
+      for (Span.Append append : span.appends) {
+        splitter.splitRecords(
+            stored.removeStoredRecords(unacknowledged.takeRecords(append), span),
+            append.end(),
+            span);
+      }
+      spanBytes += span.computeCost();
+    }
+  }
+
+  private List<RangeSequence> listAcknowledgedSequences() {
+    getStreams().forEach(stream -> raiseAcknowledgedSequence(stream.range, stream.prefixSequence));
+    return RangeSequence.listPieces(acknowledgedSequences, 0);
   }
 
   private void raiseAcknowledgedSequence(HashRange range, long sequence) {

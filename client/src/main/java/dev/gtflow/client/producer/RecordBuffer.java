@@ -139,6 +139,13 @@ public final class RecordBuffer {
     return routingHashes[index];
   }
 
+  RecordHashes copyHashes() {
+    return new RecordHashes(
+        firstSequence,
+        sequences.length == 0 ? sequences : Arrays.copyOf(sequences, recordCount),
+        Arrays.copyOf(routingHashes, recordCount));
+  }
+
   private void ensureCapacity(int addedBytes) {
     if (addedBytes > array.length - byteCount) {
       array = Arrays.copyOf(array, Math.max(byteCount + addedBytes, array.length / 2 * 3));

@@ -4,84 +4,70 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.protocol.ingest.SequenceCursor;
 import dev.gtflow.protocol.ingest.StreamBatch;
-import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Iterates over the records that were removed from a {@link PartitionStream}, in stream order. */
+/**
+ * Takes the unacknowledged batches of several streams, and returns their records in stream order.
+ */
 final class UnacknowledgedRecords {
-  private final Deque<PartitionStream.Part> parts;
-  private final Deque<StreamBatch> batches;
-  private RecordCursor records = new RecordCursor(Bytes.EMPTY);
-  private @Nullable SequenceCursor sequences;
-  private int hashIndex = -1;
-  private long sequence;
+  /** Releases each batch once it is read. */
+  private static final class StreamCursor {
+    final Deque<StreamBatch> batches;
+    RecordCursor records = new RecordCursor(Bytes.EMPTY);
+    @Nullable SequenceCursor sequences;
+    long sequence;
 
-  UnacknowledgedRecords(
-      HashRange range, List<PartitionStream.Part> parts, List<StreamBatch> batches) {
-    this.parts = new ArrayDeque<>(parts);
-    this.batches = new ArrayDeque<>(batches);
-    // The first batches of the first part may be acknowledged.
-    int acknowledgedCount =
-        parts.stream().mapToInt(part -> part.routingHashes().length).sum()
-            - batches.stream().mapToInt(batch -> RecordCursor.countRecords(batch.records())).sum();
-    if (acknowledgedCount > 0) {
-      hashIndex += acknowledgedCount;
-      parts.get(0).span().recordStored(range, batches.get(0).start().sequence());
+    StreamCursor(List<StreamBatch> batches) {
+      this.batches = new ArrayDeque<>(batches);
+    }
+
+    boolean advance() {
+      while (!records.advance()) {
+        if (batches.isEmpty()) {
+          return false;
+        }
+        sequences = new SequenceCursor(batches.element());
+        records = new RecordCursor(batches.remove().records());
+      }
+      sequence = requireNonNull(sequences).readSequence();
+      return true;
     }
   }
 
-  /** Passes the records of {@code streams} on in stream order, one append at a time. */
-  static void mergeRecords(
-      List<UnacknowledgedRecords> streams,
-      BiConsumer<PartitionStream.Part, RecordBuffer> consumer) {
-    PriorityQueue<UnacknowledgedRecords> queue =
-        new PriorityQueue<>(Comparator.comparingLong(stream -> stream.sequence));
-    for (UnacknowledgedRecords stream : streams) {
-      if (stream.advance()) {
-        queue.add(stream);
-      }
-    }
+  private final PriorityQueue<StreamCursor> cursors =
+      new PriorityQueue<>(Comparator.comparingLong(cursor -> cursor.sequence));
+
+  UnacknowledgedRecords(Collection<PartitionStream> streams) {
+    streams.forEach(stream -> enqueueIfNotAtEnd(new StreamCursor(stream.sender.removeBatches())));
+  }
+
+  /** Returns those of {@code append}. Call it for all appends in order. */
+  RecordBuffer takeRecords(Span.Append append) {
     RecordBuffer buffer = new RecordBuffer();
-    while (!queue.isEmpty()) {
-      UnacknowledgedRecords next = queue.remove();
-      PartitionStream.Part part = next.parts.element();
+    while (!cursors.isEmpty() && cursors.element().sequence < append.end().recordCount()) {
+      StreamCursor next = cursors.remove();
       buffer.addRecord(
-          part.routingHashes()[next.hashIndex],
+          append.hashes().getRoutingHash(next.sequence),
           next.records.getArray(),
           next.records.getOffset(),
           next.records.getLength());
       buffer.setLastSequence(next.sequence);
-      if (next.advance()) {
-        queue.add(next);
-      }
-      if (queue.isEmpty() || queue.element().sequence >= part.end().recordCount()) {
-        consumer.accept(part, buffer);
-        buffer.clear();
-      }
+      enqueueIfNotAtEnd(next);
     }
+    return buffer;
   }
 
-  private boolean advance() {
-    while (!records.advance()) {
-      if (batches.isEmpty()) {
-        return false;
-      }
-      sequences = new SequenceCursor(batches.element());
-      records = new RecordCursor(batches.remove().records());
+  private void enqueueIfNotAtEnd(StreamCursor cursor) {
+    if (cursor.advance()) {
+      cursors.add(cursor);
     }
-    sequence = requireNonNull(sequences).readSequence();
-    if (++hashIndex == parts.element().routingHashes().length) {
-      parts.remove();
-      hashIndex = 0;
-    }
-    return true;
   }
 }

@@ -58,6 +58,17 @@ public record StreamBatch(
         Bytes.concatenate(batches.stream().map(StreamBatch::records).toList()));
   }
 
+  public int countRecordsBelow(long sequence) {
+    int count = 0;
+    if (sequence > start.sequence()) {
+      for (SequenceCursor cursor = new SequenceCursor(this);
+          cursor.hasNext() && cursor.readSequence() < sequence; ) {
+        count++;
+      }
+    }
+    return count;
+  }
+
   /** Returns the compressed form of an uncompressed batch, if that is smaller. */
   public StreamBatch compress() {
     Bytes compressed =

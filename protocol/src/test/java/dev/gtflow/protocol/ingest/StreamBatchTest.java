@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.MalformedDataException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,5 +52,26 @@ class StreamBatchTest {
             new StreamBatch(ProducerPosition.START, END.withSequence(999), GAPS, EMPTY_RECORDS))) {
       assertThatThrownBy(batch::decodeRecords).isInstanceOf(MalformedDataException.class);
     }
+  }
+
+  @Test
+  void concatenationKeepsNumbersOfAnySize() {
+    List<StreamBatch> batches = new ArrayList<>();
+    List<Long> expected = new ArrayList<>();
+    ProducerPosition start = ProducerPosition.START;
+    for (long gap : List.of(0L, 127L, 128L, 1L << 14, 1L << 35, 1L << 62)) {
+      byte[] gaps = new byte[SequenceCursor.countGapBytes(gap)];
+      assertThat(SequenceCursor.writeGap(gaps, 0, gap)).isEqualTo(gaps.length);
+      long sequence = start.sequence() + gap;
+      ProducerPosition end = new ProducerPosition(sequence + 3, sequence + 3, 0);
+      batches.add(new StreamBatch(start, end, Bytes.wrap(gaps), EMPTY_RECORDS.slice(0, 1)));
+      expected.add(sequence);
+      start = end;
+    }
+
+    SequenceCursor cursor = new SequenceCursor(StreamBatch.concatenate(batches));
+
+    assertThat(Stream.generate(cursor::readSequence).limit(expected.size())).isEqualTo(expected);
+    assertThat(cursor.hasNext()).isFalse();
   }
 }

@@ -391,7 +391,9 @@ final class ProducerTable implements CheckpointParticipant {
       ProducerEntry entry = written.get(index);
       entry.pendingWriteCount--;
       entry.durable = positions.get(index);
-      entry.inherited = entry.inherited.removePassed(entry.durable);
+      if (!entry.inherited.subranges().isEmpty()) {
+        entry.inherited = entry.inherited.removePassed(entry.durable);
+      }
       durabilityListener.accept(entry);
       CompletableFuture<Void> durableFuture = entry.durableFuture;
       if (durableFuture != null && isDurable(entry)) {

@@ -171,30 +171,17 @@ final class SourceReceiver {
     } catch (MalformedDataException e) {
       return Optional.of(Code.MISMATCH);
     }
-    SequenceCursor sequences = new SequenceCursor(batch);
-    int repeatedCount = 0;
-    while (sequences.hasNext() && sequences.readSequence() < received.sequence()) {
-      repeatedCount++;
-    }
-    Bytes newRecords = RecordCursor.skipRecords(records, repeatedCount);
+    int repeatedCount = batch.countRecordsBelow(received.sequence());
+    Bytes newRecords =
+        repeatedCount == 0 ? records : RecordCursor.skipRecords(records, repeatedCount);
     if (newRecords.isEmpty()
         || (batch.start().sentCount() == received.sentCount()
             && batch.start().checksum() != received.checksum())) {
       return Optional.of(Code.MISMATCH);
     }
-    ProducerPosition end = batch.end();
-    entry.received = end;
+    entry.received = batch.end();
     memory.acquireBytes(newRecords.length());
-    queue.submit(
-        entry.id,
-        entry.isBulk,
-        newRecords,
-        (slice, recordCount, isComplete) -> {
-          // The cursor is at the first unprocessed record.
-          entry.processed =
-              isComplete ? end : end.withSequence(sequences.skipSequences(recordCount));
-          recordProgress(entry, slice.length(), recordCount, isComplete);
-        });
+    queue.submit(entry.id, entry.isBulk, newRecords, new QueuedBatch(entry, batch, repeatedCount));
     return Optional.empty();
   }
 
@@ -233,5 +220,38 @@ final class SourceReceiver {
 
   private void refuseBatch(ReplyRoute sender, ProduceBatch message, Code code) {
     sender.sendStatus(ProduceStatus.createRefusal(message, context.getEpoch(), code));
+  }
+
+  /**
+   * Moves a producer's position as its batch is processed. Most need no record's number for that.
+   */
+  private final class QueuedBatch implements InputQueue.ProgressListener {
+    private final ProducerEntry entry;
+    private final StreamBatch batch;
+    private final int repeatedCount;
+
+    /** At the first unprocessed record, once a slice has been processed. */
+    private @Nullable SequenceCursor sequences;
+
+    QueuedBatch(ProducerEntry entry, StreamBatch batch, int repeatedCount) {
+      this.entry = entry;
+      this.batch = batch;
+      this.repeatedCount = repeatedCount;
+    }
+
+    @Override
+    public void onProcessed(Bytes slice, int recordCount, boolean isBatchComplete) {
+      entry.processed =
+          isBatchComplete ? batch.end() : batch.end().withSequence(skipSequences(recordCount));
+      recordProgress(entry, slice.length(), recordCount, isBatchComplete);
+    }
+
+    private long skipSequences(int count) {
+      if (sequences == null) {
+        sequences = new SequenceCursor(batch);
+        sequences.skipSequences(repeatedCount + 1);
+      }
+      return sequences.skipSequences(count);
+    }
   }
 }
