@@ -8,6 +8,6 @@
 
 **Fix.** It is always moved back by those 5 s. Subtracting only the measured spread would return fewer old records, but the spread at the time of a commit is not stored, and a later one says nothing about it.
 
-**Cost.** Every such read begins 5 s early. Errors of all clocks at once remain [a known issue](bug-since-after-wrong-clocks.md): no clock is then known to be right.
+**Cost.** Every such read begins 5 s early. A cursor for a time up to 5 s after a backup therefore precedes its cut, and stays valid after a restore, with no record skipped. Errors of all clocks at once remain [a known issue](bug-since-after-wrong-clocks.md): no clock is then known to be right.
 
 **Test.** `TimeCursorTest.includesARecordRightAfterTheTimeDespiteAToleratedClockError`.

@@ -36,6 +36,9 @@ of that job wait for an operator. With thousands of gateways that is the usual c
 
 **Not covered.** A request in a node that this relay had not heard from for 10 minutes, or one sent to the paused node after all producers were heard again, has only those 20 s.
 
-**Next.** Holding only the keys of the unheard producers would remove most of the price. That needs the producer of each key's last record.
+**Result.** On three real servers, two runs each gave 72 sessions for 72 keys behind a link between servers, also with gateways that know one address, and 36 for 36 behind a client's link.
+Only one of those four HTTP runs had requests that waited for 15 s; the others' longest wait was under 5 s. Revision 9acb93c8 gave 84 sessions in one run.
+
+**Next.** The random simulation has no invariant against an early idle timer behind a broken link. Holding only the keys of the unheard producers would remove most of the price. That needs the producer of each key's last record.
 
 **Test.** `IdleTimerLinkTest`. It replaces a test by which a window closed within 30 s after its HTTP node lost power; that still holds if the process is killed, another node fails, or the gateways send again.

@@ -40,6 +40,23 @@ Upgrading the examples on three real servers showed three mistakes of the first 
 - A broadcast join failed to start outside a task. The trace takes every exception for one of job code, so the stages behind it only looked unreached.
 - The invoicing job emits a leg for the second position of a truck, which 64 records of each task rarely have. Tasks now keep 256, in the same 32 KiB.
 
+## The examples
+
+One run on three servers on one machine, without the statement. Each command took 1.0 to 3.3 s.
+
+| Job | Passes | Refused, with the change | Needs `--keys-unchanged` |
+|---|---|---|---|
+| Word count | Another sum | No lower case | A new jar before the first record after revision 9acb93c8 |
+| Clickstream, 20,000 users | The bots' threshold; an edit of the job's class | Another session gap | |
+| Invoicing, 120 trucks | A further gateway; another rounding | Upper-case customers in a keyed operator | |
+| Invoicing, 40,000 trucks | A further gateway | | Both edits, since no truck had two samples |
+| Fleet | The same jar; `windowMs`; an edit of `Ledger` or `TelemetryParser` | | An edit of `SegmentWindow` or `FleetJob` |
+
+## What remains
+
+1. Compare methods instead of classes, so that an edit elsewhere in the job's class needs no statement.
+2. Draw upgrades that do change keys in the random simulation, with a mutation check. So far it only checks that unchanged keys are never reported as changed.
+
 ## Costs and limits
 
 - Operators run again outside their task. Without that, the examples' parsers, which are `process` stages, could not be checked. They get only real records, and none with `--keys-unchanged`.
