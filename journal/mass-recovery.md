@@ -1,0 +1,48 @@
+# Recovering hundreds of tasks at once
+
+## Problem
+
+On 400 one-core servers, 45% were paused. With stripes of 64, 166 tasks started on 9 servers, which failed in turn, and the longest latency was 41 s. With the default of 256,
+restoring 200 trucks took 9 s at the median. The limit is the failure timeout of 2 s and a few round trips.
+
+Simulated figures are from whole nodes with a job of the fleet job's shape, one task for each server, and one seed. Once relays existed, a packet cost each end 0.3 ms, and a frame 5 µs.
+The controller is among the paused servers. **The simulation charges nothing for computing**, so it showed 5 s where the real servers took 40, and the changes that save CPU time come from profiles.
+
+## Placement
+
+A node's condition outranked its load without a bound. After a mass failure every survivor with a task reports a stall, so the few without tasks were the only healthy ones.
+
+| Change | Most tasks on one node in its test, before and after |
+|---|---|
+| Health and affinity count only up to twice an even share, with which any majority can take all tasks | 10; 4 (40 servers, 2 of 22 survivors without a symptom) |
+| A symptom of most responsive owners counts against none. Failed owners used to count as having none, which hid the majority | Over 10; 3 (200 servers, with the row above) |
+
+A stall could also move a task again 4 s into its restore. A takeover now gets 10 s, and 10 s more for each predecessor that never ran the task, so a restore of any length up to a minute ends.
+
+On real servers, a few machines were three times slower than the rest. They passed the bandwidth test between two pauses, and the new leader, which knew none of that, chose them as the emptiest targets.
+Nodes now count their own pauses of the last minute.
+
+## The takeover
+
+| Change | Its own gain |
+|---|---|
+| Decoding inverted a 64 by 64 matrix for every entry, even with no shard missing | 200 entries of 4 KB in a new JVM: 157 ms of CPU time, then 73 (three alternating runs). That it dominated a restore was a wrong guess |
+| The seal's replies carry the tail | One round; 10 ms of 160 in the simulation, and a mean of 36 ms for that phase on real servers |
+| Audits of wide segments wait 10 to 20 s, at random for each node | 200 servers: 293 audit requests for each node in the first 5 s, then 11 |
+| Owners do not replace over 32 silent members before the controller's verdict | 200 servers: longest latency 5.5 to 4.4 s; 460 publications in 58 commits, then 213 in 14 |
+| Publications keep member lists encoded, so a node decodes each list once; nodes are found by hash | Those were 11% and 28% of a profile of the recovery. Not measured singly afterwards |
+| A wide seal skips the slowest sixteenth; reads ask as many more, hedge later, and overlap the publication | On real servers, the seal took 1.8 s of a takeover's 5.0, mostly its timeout, and the replay 1.8 s |
+
+The waiting rule was the surprise. Owners excluded the running members behind a failed relay, chose spare servers that had failed too, published a narrow segment, and widened it one member at a time.
+Raft already batches publications, so "few commits" needed fewer attempts, not a new command.
+
+| Not kept | Reason |
+|---|---|
+| Widening a segment only for a sixteenth more members | No change in the simulation once the waiting rule existed |
+| One seal request for all of a node's logs | With one or two tasks for each node there is nothing to combine, and the relays combine frames anyway |
+| The whole checkpoint log in the seal's replies | Not built. Every member would read it, 2 to 4 times the disk reads of `k` members, to save a round that the prefetch hides |
+| Failing over within the stripe group | It saved connections, which the relays made unnecessary |
+
+## Real servers
+
+REAL
