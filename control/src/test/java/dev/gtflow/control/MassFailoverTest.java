@@ -2,13 +2,18 @@ package dev.gtflow.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.simulator.SimulatedProcess;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Many tasks need new owners while the survivors show symptoms of the same failure. */
@@ -44,6 +49,26 @@ class MassFailoverTest {
     cluster.waitUntilOwned(job, cluster.listActiveNodes());
 
     assertThat(cluster.listTaskCounts()).allMatch(count -> count <= 4).contains(4);
+  }
+
+  @Test
+  void oneCommitRecordsAllVerdictsOfAMassFailure() {
+    TestCluster cluster = TestCluster.startCluster(1, 200, 0);
+    cluster
+        .simulator
+        .getNetwork()
+        .setFrameCost(Duration.ofNanos(300_000), Duration.ofNanos(300_000));
+    cluster.simulator.runFor(Duration.ofSeconds(15));
+    ClusterView view = cluster.getLeader().getView();
+    Set<Long> runningCounts = new HashSet<>();
+    view.addListener(
+        () -> runningCounts.add(view.getNodes().stream().filter(NodeInfo::isRunning).count()));
+
+    List<TestNode> followers = cluster.listFollowers();
+    IntStream.range(0, 60).forEach(index -> followers.get(3 * index).getProcess().pause());
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(runningCounts).contains(140L).isSubsetOf(140L, 200L);
   }
 
   @Test

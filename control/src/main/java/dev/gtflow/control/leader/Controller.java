@@ -62,6 +62,7 @@ public final class Controller {
   private boolean isFencingDue;
   private boolean isCommitting;
   private long nextCommitNanos;
+  private long verdictDeadlineNanos = Network.NEVER;
   private long scheduledNanos = Long.MAX_VALUE;
   private Cancellable timer = Cancellable.NONE;
 
@@ -165,13 +166,26 @@ public final class Controller {
     if (command instanceof Command.Register && now < graceEndNanos) {
       graceEndNanos = Math.min(now + Tuning.SETTLE_NANOS, maxGraceEndNanos);
     }
+    if (command instanceof Command.MarkDown) {
+      awaitOtherVerdicts();
+    }
     proposals.addCommand(command);
     scheduleStep(0);
   }
 
+  /** The first verdict of a mass failure would otherwise delay all others by a whole commit. */
+  private void awaitOtherVerdicts() {
+    long silentCount = health.countSilentNodes();
+    if (silentCount == 0) {
+      verdictDeadlineNanos = Network.NEVER;
+    } else if (silentCount >= Tuning.NODES_PER_MOVE && !proposals.hasFailures()) {
+      verdictDeadlineNanos = loop.nowNanos() + context.timeouts().getHeartbeatNanos() / 2;
+    }
+  }
+
   private void scheduleStep(long delayNanos) {
     long now = loop.nowNanos();
-    long dueNanos = Math.max(now + delayNanos, nextCommitNanos);
+    long dueNanos = Math.max(now + delayNanos, Math.max(nextCommitNanos, verdictDeadlineNanos));
     if (!isCommitting && dueNanos < scheduledNanos) {
       timer.cancel();
       scheduledNanos = dueNanos;

@@ -76,6 +76,10 @@ final class FailureDetector {
     return suspicion != null && !suspicion.hasAnswered;
   }
 
+  long countSilentNodes() {
+    return suspicions.values().stream().filter(suspicion -> !suspicion.hasAnswered).count();
+  }
+
   /** Probes {@code node} for the rest of its failure timeout, unless that is under way. */
   void suspectNode(NodeInfo node, long silenceNanos) {
     Suspicion suspicion = new Suspicion(node);

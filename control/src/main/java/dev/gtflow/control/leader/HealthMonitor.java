@@ -66,6 +66,10 @@ final class HealthMonitor {
     detector.suspectNode(node, silenceNanos);
   }
 
+  long countSilentNodes() {
+    return detector.countSilentNodes();
+  }
+
   void addBrokenLinks(LeaderInput.BrokenLinks report) {
     brokenLinks.setHasHttpClients(report.reporterId(), report.hasHttpClients());
     replica

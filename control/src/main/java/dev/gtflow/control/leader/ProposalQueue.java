@@ -41,6 +41,10 @@ final class ProposalQueue {
     }
   }
 
+  boolean hasFailures() {
+    return !failures.isEmpty();
+  }
+
   private void putCommand(Key key, Command command) {
     if (queuedBytes < MAX_QUEUED_BYTES) {
       int byteCount = WireFormat.of(Command.class).encode(command).length();
