@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.NodeProfile;
+import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Placement by the loads that each test makes the nodes report. */
@@ -293,6 +295,28 @@ class LoadTest {
                 () -> survivor.getView().getSlowNodes().containsKey(survivor.id),
                 Duration.ofSeconds(15)))
         .isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, false", "200, true"})
+  void rebalancingSeparatesOnlyBusyPairsAfterAMassFailover(int busyPermille, boolean isSeparated) {
+    TestCluster wide = TestCluster.startCluster(1, 3, 37);
+    JobInfo wideJob = wide.createJob("job", 30, 10);
+    reportLoads(wide, owner -> createLoad(owner, 300, busyPermille, 0));
+    wide.simulator.runFor(Duration.ofSeconds(15));
+    wide.nodes.stream()
+        .filter(node -> node.role == NodeRole.WORKER)
+        .filter(
+            node ->
+                node.getView().getLocalAssignments().stream()
+                    .allMatch(owner -> owner.task().partition() % 5 < 2))
+        .forEach(node -> node.getProcess().kill());
+    wide.waitUntilOwned(wideJob, wide.listActiveNodes());
+    List<Long> epochs = wide.listEpochs(wideJob);
+
+    wide.simulator.runFor(Duration.ofMinutes(1));
+
+    assertThat(!wide.listEpochs(wideJob).equals(epochs)).isEqualTo(isSeparated);
   }
 
   @Test

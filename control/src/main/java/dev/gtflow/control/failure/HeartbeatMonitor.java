@@ -81,8 +81,12 @@ public final class HeartbeatMonitor {
   /** A server that ignored the election probably failed with the previous leader. */
   private WatchedNode startWatching(NodeInfo node) {
     boolean wasAskedToVote = !wasLeader && node.role() == NodeRole.SERVER;
-    return new WatchedNode(
-        node, loop.nowNanos() - (wasAskedToVote ? context.timeouts().getSuspicionNanos() : 0));
+    return new WatchedNode(node, loop.nowNanos() - (wasAskedToVote ? getMaxSilenceNanos() : 0));
+  }
+
+  /** A watcher that was itself paused has merely not been listening, so probes always follow. */
+  private long getMaxSilenceNanos() {
+    return context.timeouts().getFailureNanos() * 3 / 4;
   }
 
   private boolean isWatcherOf(NodeInfo node) {
@@ -110,10 +114,9 @@ public final class HeartbeatMonitor {
               : loop.nowNanos();
       long silenceNanos = Math.max(0, endNanos - getHeardNanos(watched));
       if (silenceNanos >= thresholdNanos || reachability.isSuspected(node.id())) {
-        // Capped, because a watcher that was itself paused has merely not been listening.
         channel.sendInput(
             new LeaderInput.Suspicion(
-                node.id(), node.startId(), Math.min(silenceNanos, failureNanos * 3 / 4)));
+                node.id(), node.startId(), Math.min(silenceNanos, getMaxSilenceNanos())));
         delayNanos = 0;
       }
       delayNanos = Math.min(delayNanos, thresholdNanos - silenceNanos);

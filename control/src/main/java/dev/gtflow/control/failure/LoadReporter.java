@@ -52,6 +52,7 @@ public final class LoadReporter {
 
   private Supplier<List<TaskLoad>> taskSampler = List::of;
 
+  private int term;
   private int sampleIndex;
   private long reportNanos = Network.NEVER;
   private LeaderInput.Load report = new LeaderInput.Load("", 0, 0, 0, List.of());
@@ -61,6 +62,7 @@ public final class LoadReporter {
     this.channel = channel;
     loop = context.getLoop();
     random = new SplittableRandom(context.replica().getLocalStartId());
+    context.replica().addListener(this::informNewLeader);
   }
 
   public void setTaskSampler(Supplier<List<TaskLoad>> sampler) {
@@ -89,6 +91,15 @@ public final class LoadReporter {
               NANOSECONDS.toMillis(Arrays.stream(timerDelaysNanos).sum()), taskSampler.get());
           scheduleSample();
         });
+  }
+
+  /** Its first failover follows within one sampling interval. */
+  private void informNewLeader() {
+    int currentTerm = context.replica().getMetadata().getTerm();
+    if (currentTerm != term && report.longPauseCount() >= MIN_RECURRING_PAUSE_COUNT) {
+      channel.sendInput(report);
+    }
+    term = currentTerm;
   }
 
   private void sendReportIfDue(long pauseMillis, List<TaskLoad> tasks) {

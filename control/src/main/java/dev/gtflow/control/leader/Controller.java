@@ -179,7 +179,7 @@ public final class Controller {
     if (silentCount == 0) {
       verdictDeadlineNanos = Network.NEVER;
     } else if (silentCount >= Tuning.NODES_PER_MOVE && !proposals.hasFailures()) {
-      verdictDeadlineNanos = loop.nowNanos() + context.timeouts().getHeartbeatNanos() / 2;
+      verdictDeadlineNanos = loop.nowNanos() + context.timeouts().getHeartbeatNanos();
     }
   }
 

@@ -77,10 +77,17 @@ final class NodeLoad {
     }
     int groupOrder =
         Double.compare((groupTaskCount + 1) / capacity, source.groupTaskCount / source.capacity);
-    return groupOrder < 0
-        || (groupOrder == 0
-            && kind == TaskGroup.Kind.CHAIN
-            && (chainTaskCount + 1) / capacity < source.chainTaskCount / source.capacity);
+    if (kind != TaskGroup.Kind.CHAIN) {
+      return groupOrder < 0;
+    }
+    boolean evensTaskCounts =
+        (chainTaskCount + 1) / capacity < source.chainTaskCount / source.capacity;
+    // A failover leaves such pairs of one group, and separating them would only stall their keys.
+    boolean hasLightPair =
+        source.chainTaskCount == 2
+            && source.busyPermille > 0
+            && source.busyPermille < Tuning.BUSY_STEP_PERMILLE;
+    return evensTaskCounts ? groupOrder <= 0 : groupOrder < 0 && !hasLightPair;
   }
 
   private static Comparator<NodeLoad> createOrder(int addedCount) {
