@@ -28,6 +28,8 @@ keys freed no memory. [docs/state.md](../docs/state.md) describes the result; th
 - A key whose timer entry was consumed was flushed without being in the log. That flush could move a collection out of its head; if it was then lost, the replay had only
   the new bounds. Such a key now rewrites only its timer entries. `StoreModelTest` found it.
 - Trimming the log before an import looked harmless, but an earlier epoch may have completed that import, and the job may switch to it at any moment.
+- A replay counted its own tail and unstored flushes as growth, so on a full node it flushed every 16 KiB, and a restore of 1,000-byte values with heaps of 256 MiB
+  did not end in 120 s. It now flushes at 1/32 of the limit at least, and an owner keeps its tail under an eighth of the limit.
 - The first version stopped being blind for all keys once a replay had evicted one. A filter of the evicted keys now limits the lookups to those.
 
 `stored-formats/keyed-state-3.gz` has twelve logs that `StoreModel` wrote with the spilling store of 53b5bad8, whose sections are those of 9acb93c8 plus an ordered map.

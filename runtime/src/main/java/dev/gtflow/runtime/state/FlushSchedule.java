@@ -21,6 +21,9 @@ final class FlushSchedule {
   /** A large tail is flushed after this time without a section, which then delays nothing. */
   private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A successor holds the tail in its memory, beside those of other tasks. */
+  private static final int TAIL_DIVISOR = 8;
+
   private final KeyedStore store;
   private final RunContext context;
   private boolean isDue;
@@ -51,6 +54,7 @@ final class FlushSchedule {
         cache.getDeletedKeyCount() > Math.max(MIN_DELETED_KEY_COUNT, table.getKeyCount() / 2)
             || (table.getInsertionCount() - flushedInsertionCount > MAX_INSERTED_KEY_COUNT
                 && cache.getDirtySlots().cardinality() > MAX_INSERTED_KEY_COUNT);
+    isDue |= unflushedBytes > store.getNodeMemory().getLimitBytes() / TAIL_DIVISOR;
     idleTimer.cancel();
     if (unflushedBytes > context.settings().inlineBytes()) {
       idleTimer = context.loop().schedule(IDLE_NANOS, this::requestFlush);

@@ -35,6 +35,11 @@ public final class StateLog implements CheckpointParticipant {
   /** A replay or an import flushes when it has added this fraction of the state limit. */
   private static final int UNLOGGED_DIVISOR = 8;
 
+  /**
+   * On a node without room, it flushes at this fraction. Many tiny runs would slow every lookup.
+   */
+  private static final int MIN_UNLOGGED_DIVISOR = 32;
+
   private enum Pass {
     NONE,
     /** The next section starts a flush. */
@@ -143,6 +148,7 @@ public final class StateLog implements CheckpointParticipant {
 
   void close() {
     evictor.close();
+    replay.close();
     schedule.cancelTimers();
     getRuns().close();
   }
@@ -242,11 +248,11 @@ public final class StateLog implements CheckpointParticipant {
 
   /** Evicts keys, or requests a flush, if the node is short of memory. No key may be active. */
   public void limitMemory() {
-    if (!evictor.tryFreeMemory(store.getUsedBytes() - runHeapBytes)
+    if (!evictor.tryFreeMemory(getKeyBytes())
         && (!cache.getDirtySlots().isEmpty() || store.getWriter().hasChanges())) {
       schedule.requestFlush();
     }
-    long keyBytes = store.getUsedBytes() - runHeapBytes;
+    long keyBytes = getKeyBytes();
     if (keyBytes < settledBytes || !memory.isShareNearlyExhausted()) {
       settledBytes = keyBytes;
     }
@@ -254,12 +260,12 @@ public final class StateLog implements CheckpointParticipant {
 
   /** Like {@link #limitMemory}, for changes that no section of this task will hold. */
   void limitUnloggedState() {
-    long grownBytes = store.getUsedBytes() - bytesAfterFlush;
-    if (grownBytes < MemoryAccount.REPORT_STEP_BYTES && grownBytes < memory.getLimitBytes()) {
-      bytesAfterFlush = Math.min(bytesAfterFlush, store.getUsedBytes());
+    boolean isShort = !evictor.tryFreeMemory(getKeyBytes());
+    bytesAfterFlush = Math.min(bytesAfterFlush, getKeyBytes());
+    long grownBytes = getKeyBytes() - bytesAfterFlush;
+    if (grownBytes <= memory.getLimitBytes() / MIN_UNLOGGED_DIVISOR) {
       return;
     }
-    boolean isShort = !evictor.tryFreeMemory(store.getUsedBytes() - runHeapBytes);
     // Only another task's state, or the whole state in an earlier format, has no bound.
     boolean isLarge =
         origin != Origin.LOG && grownBytes > memory.getLimitBytes() / UNLOGGED_DIVISOR;
@@ -270,8 +276,12 @@ public final class StateLog implements CheckpointParticipant {
       }
       flushKeys();
       evictor.tryFreeMemory(0);
-      bytesAfterFlush = store.getUsedBytes();
+      bytesAfterFlush = getKeyBytes();
     }
+  }
+
+  private long getKeyBytes() {
+    return store.getUsedBytes() - runHeapBytes;
   }
 
   @Override
@@ -306,9 +316,9 @@ public final class StateLog implements CheckpointParticipant {
   public void prepareForCheckpoint(long byteCount) {
     long excessBytes = 2 * byteCount - memory.getLimitBytes() / 4;
     if (excessBytes > 0) {
-      store.account.addBytes(excessBytes);
+      memory.addBytes(excessBytes);
       limitUnloggedState();
-      store.account.addBytes(-excessBytes);
+      memory.addBytes(-excessBytes);
     }
   }
 

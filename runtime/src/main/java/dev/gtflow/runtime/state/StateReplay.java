@@ -21,6 +21,10 @@ final class StateReplay {
   private final KeyedStore store;
   private final ColumnSet columns;
   private final RunContext context;
+
+  /** Separate from the store's, whose growth in a replay is then that of its keys. */
+  private final MemoryAccount tailAccount;
+
   private LogTail tail;
   private IntPredicate isLocalHash = hash -> true;
 
@@ -28,7 +32,12 @@ final class StateReplay {
     this.store = store;
     this.columns = columns;
     this.context = context;
-    tail = new LogTail(store.account);
+    tailAccount = new MemoryAccount(store.getNodeMemory());
+    tail = new LogTail(tailAccount);
+  }
+
+  void close() {
+    tailAccount.close();
   }
 
   /** Sets the routing hashes of the keys that an import keeps. */
@@ -144,7 +153,7 @@ final class StateReplay {
 
   private LogTail takeTail() {
     LogTail taken = tail;
-    tail = new LogTail(store.account);
+    tail = new LogTail(tailAccount);
     return taken;
   }
 

@@ -14,6 +14,7 @@ import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.guard.JobLimitError;
+import dev.gtflow.runtime.run.compaction.RunSettings;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -173,6 +174,32 @@ class KeyedStoreTest {
     restored.selectKey("key-499");
     assertThat(restored.value.get()).isEqualTo("value-499");
     assertThat(restored.row.get(Field.FIRST)).isEqualTo(7);
+  }
+
+  @Test
+  void aTailAboveTheStateLimitIsFlushedAsFewRuns() {
+    States states = new States(1, 1 << 30);
+    List<Bytes> log = new ArrayList<>();
+    for (int index = 0; index < 4000; index++) {
+      states.selectKey("key-" + index);
+      states.value.set("x".repeat(1000));
+      if (index % 100 == 99) {
+        log.add(Bytes.wrap(states.writeSection().toArray()));
+      }
+    }
+    KeyedStore restored =
+        new SimulatedRuns(1).createStore(new StateMemory(2 << 20), RunSettings.DEFAULT, 0);
+    restored.createValueState("value", Codecs.STRING);
+    restored.createRowState("row", Field.class);
+    restored.createListState("list", Codecs.STRING);
+    restored.createMapState("map", Codecs.LONG, Codecs.STRING);
+    restored.open();
+
+    log.forEach(restored.getLog()::restoreSection);
+    restored.getLog().finishReplay();
+
+    assertThat(restored.getKeyCount()).isEqualTo(4000);
+    assertThat(restored.getLog().getStatistics().runCount()).isBetween(2, 100);
   }
 
   @Test
