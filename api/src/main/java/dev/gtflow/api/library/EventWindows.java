@@ -78,7 +78,12 @@ public final class EventWindows {
     return nextStartFunction.applyAsLong(startMillis);
   }
 
-  /** Returns the definition that an upgrade compares. */
+  /**
+   * Returns the definition that an upgrade compares.
+   *
+   * @hidden Its type is internal.
+   */
+  @SuppressWarnings("InvalidBlockTag") // Javadoc allows @hidden on methods.
   public WindowSpec toSpec() {
     return spec;
   }

@@ -41,7 +41,12 @@ public final class Windows<T> {
     return new Windows<>(timeMillis, Duration.ofMillis(1), gap, idleTimeout);
   }
 
-  /** Returns the definition that an upgrade compares. The idle timeout is no part of it. */
+  /**
+   * Returns the definition that an upgrade compares. The idle timeout is no part of it.
+   *
+   * @hidden Its type is internal.
+   */
+  @SuppressWarnings("InvalidBlockTag") // Javadoc allows @hidden on methods.
   public WindowSpec toSpec() {
     return alignmentMillis == lengthMillis
         ? WindowSpec.ofFixed(lengthMillis, lengthMillis)
