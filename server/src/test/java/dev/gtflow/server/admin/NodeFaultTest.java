@@ -10,6 +10,7 @@ import dev.gtflow.client.AsyncReader;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.protocol.admin.ChangeJob;
+import dev.gtflow.protocol.admin.ChangeNode;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.TaskSummary;
 import dev.gtflow.protocol.net.Permission;
@@ -231,6 +232,17 @@ class NodeFaultTest {
     disk.setCapacityBytes(1L << 40);
     cluster.simulator.runFor(Duration.ofSeconds(20));
     assertThat(cluster.getJob().tasks()).extracting(TaskSummary::node).contains("c");
+  }
+
+  @Test
+  void aDrainThatTimesOutNamesTheJobWhoseTasksRemain() {
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+
+    assertThatThrownBy(
+            () ->
+                cluster.awaitResult(
+                    cluster.admin.changeNode("c", ChangeNode.Action.DRAIN, Duration.ofMillis(1))))
+        .hasMessageContaining("job " + AdminCluster.JOB + " still has tasks on c");
   }
 
   private List<Long> listEpochs(String jobName) {
