@@ -50,3 +50,37 @@ The simulation passed the configuration that collapsed, and local processes shar
 1. Do [cells or the grid](overlay.md) hold the load with stripes of 256, and can one core carry a hub?
 2. What remains of a node's CPU time and packets?
 3. How long is the stall when 45% fall silent, with the controller and relays among them, and which phase of the takeover is longest?
+
+`gtflow bench time-table` gave the tables. The steady part is seconds 50 to 100 of the load. Then one server is killed (second 102), 178 random servers and the
+controller are paused (117) and resumed (157), and 10% are killed (192). Latencies are those of the worst load machine; the p99 is the median of its 2-second intervals.
+Every run that reached its end was exact. The first two columns share one set of machines, and the others a second.
+
+| | Grid, f6dd92fe | Cells, f6dd92fe | Pairs, 2d016d03 | Pairs, c5c0f681 | The same with cells | The same pairs, C1 only |
+|---|---|---|---|---|---|---|
+| Longest latency after the cold start, s | 27 | 16.6 | 5.2 | 4.2 | 4.2 | 5.5 |
+| `billing` p99; longest latency, s | 4.9; 15.2 | 2.7; 9.6 | 1.4; 3.6 | 1.3; 2.6 | 1.1; 1.9 | 1.2; 2.4 |
+| Mean wait for a write quorum, ms | 446 | 284 | 184 | 166 | 143 | 166 |
+| Nodes declared down; evacuated, in 100 s | 0; 15 | 2; 20 | 1; 0 | 0; 1 | 0; 0 | 0; 1 |
+| Median machine, % of its core: a task's thread | 0.7 | 0.8 | 0.9 | 1.1 | 1.1 | 1.2 |
+| The main loop | 20 | 16 | 10 | 18 | 17 | 16 |
+| The journal's thread; waiting for the disk | 2.9; 1.4 | 2.8; 2.7 | 2.7; 2.7 | 3.2; 2.4 | 3.5; 2.7 | 3.0; 2.4 |
+| The optimizing compiler | 10.9 | 7.0 | 6.1 | 0.6 | 0.5 | 0 |
+| The node process | 38 | 29 | 21 | 24 | 23 | 21 |
+| Stolen; idle | 13; 13 | 5; 50 | 4; 61 | 3; 58 | 4; 58 | 4; 60 |
+| Socket writes a second: median; busiest relay | 1,513; 1,949 | 187; 1,925 | 294; 1,892 | 310; 1,873 | 200; 2,004 | 304; 1,922 |
+| Shards; ownership confirmations sent a second | 448; 757 | 938; 1,314 | 1,010; 453 | 1,021; 699 | 1,021; 642 | 1,021; 548 |
+
+| Longest latency, s | Cells, f6dd92fe | Pairs, c5c0f681 |
+|---|---|---|
+| 45% silent, with the controller | 33.5 | 10.2 |
+| Their tasks first restored: half, 90%, last | 10.9, 12.6, 15.9 | 6.3, 6.9, 7.7 |
+| They return | 12.1 | 4.8 |
+| 10% are killed | 9.5 | 4.5 |
+| One is killed | Within the steady tail | Within the steady tail |
+
+- **The largest kind of frame was not the shard.** Each read, and each poll of a sender's watermark, confirmed ownership with a round of 256 messages. Only the count by
+  kind showed that; the next append now confirms most of them.
+- **The grid combines too little.** Every machine is a relay, and forwards as frames arrive, so it wrote eight times as often as a member of a cell.
+- **Excluding message code from the optimizing compiler was a wrong guess.** It saved 5.5% of a core in the compiler, and cost 8% in the main loop.
+- **Why the last were last.** In the first runs, a few machines paused for a second or more again and again, and got their tasks back each time; one was a relay.
+  In the 10.2 s stall, 2.7 s were the election, 1.7 s the verdict, 1.9 s the takeover, and the rest the pipeline's latency before and after.
