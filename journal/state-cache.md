@@ -28,6 +28,8 @@ keys freed no memory. [docs/state.md](../docs/state.md) describes the result; th
 - A key whose timer entry was consumed was flushed without being in the log. That flush could move a collection out of its head; if it was then lost, the replay had only
   the new bounds. Such a key now rewrites only its timer entries. `StoreModelTest` found it.
 - Trimming the log before an import looked harmless, but an earlier epoch may have completed that import, and the job may switch to it at any moment.
+- An import that an upgrade of gtflow had interrupted left old sections before the new import's, since a trim needs one more append and the task restarted first.
+  The import now makes that append before it reports success.
 - A replay counted its own tail and unstored flushes as growth, so on a full node it flushed every 16 KiB, and a restore of 1,000-byte values with heaps of 256 MiB
   did not end in 120 s. It now flushes at 1/32 of the limit at least, and an owner keeps its tail under an eighth of the limit.
 - The first version stopped being blind for all keys once a replay had evicted one. A filter of the evicted keys now limits the lookups to those.
@@ -53,5 +55,4 @@ The two changes were made together, so their separate gains are unknown.
 4. Event-time stages with a `RestoreHandler` still visit every key after each restore.
 5. One call that writes more than the memory, or a migration of one such key, cannot wait for its flush to be stored.
 6. Inline runs, the pages that `RowDeltas` copies and the index cache are not evictable, and the last two are outside the state limit. Keys are counted by an estimate.
-7. If a node was stopped for this release during an import, and the next owner fails between that import's last checkpoint and the following one, the restore refuses the log.
-8. Hot standbys now help only broadcast tables, and can probably be deleted.
+7. Hot standbys now help only broadcast tables, and can probably be deleted.

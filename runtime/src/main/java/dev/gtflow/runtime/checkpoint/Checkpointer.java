@@ -83,7 +83,11 @@ public final class Checkpointer implements Committer {
   /** Writes one whole snapshot pass, which supersedes all that the log holds. */
   public CompletableFuture<Void> writeSnapshot() {
     requestSnapshot();
-    return finishSnapshotPass();
+    // A trim travels with the next append. Before that, a restore would convert the partial import
+    // of an earlier release, and ignore this one.
+    return log.getFirstIndex() == log.getEndIndex()
+        ? finishSnapshotPass()
+        : finishSnapshotPass().thenCompose(passed -> finishSnapshotPass());
   }
 
   private CompletableFuture<Void> finishSnapshotPass() {

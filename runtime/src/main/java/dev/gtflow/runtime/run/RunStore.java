@@ -262,6 +262,11 @@ public final class RunStore {
         .sum();
   }
 
+  /** Frees the pages that earlier reads have left, and returns whether there were any. */
+  public boolean tryDropRecentPages() {
+    return reader.tryDropRecentPages();
+  }
+
   public RunStatistics getStatistics() {
     List<RunReference> references = reader.getReferences();
     return new RunStatistics(

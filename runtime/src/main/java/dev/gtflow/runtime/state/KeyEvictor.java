@@ -34,6 +34,9 @@ final class KeyEvictor {
   /** Whether all clean keys have been evicted, which only a section or a flush can change. */
   private boolean isExhausted;
 
+  /** Since the last section. */
+  private boolean hasAskedAllStores;
+
   private Runnable wakeUp = () -> {};
   private volatile boolean isWakeUpPending;
 
@@ -57,6 +60,7 @@ final class KeyEvictor {
   /** Follows a section, or a flush, which has released {@code usedSlots}. */
   void recordUse(BitSet usedSlots) {
     recentSlots.or(usedSlots);
+    hasAskedAllStores = false;
     isExhausted = false;
   }
 
@@ -89,7 +93,13 @@ final class KeyEvictor {
     if (memory.getExcessBytes() <= 0) {
       return true;
     }
-    if (!largest.equals(this)) {
+    if (memory.isExhausted() && !hasAskedAllStores) {
+      // Many idle stores may together hold more than the largest one.
+      hasAskedAllStores = true;
+      memory.evictors.stream()
+          .filter(other -> !other.equals(this))
+          .forEach(KeyEvictor::requestEviction);
+    } else if (!largest.equals(this)) {
       largest.requestEviction();
     }
     return evictableBytes - (startBytes - store.getUsedBytes()) <= limitBytes / MIN_FLUSH_DIVISOR;

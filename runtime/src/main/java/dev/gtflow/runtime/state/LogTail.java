@@ -1,7 +1,6 @@
 package dev.gtflow.runtime.state;
 
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.MalformedDataException;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Optional;
@@ -56,9 +55,6 @@ final class LogTail {
       consumer.applyChanges(encoded, /* isEarlierFormat= */ true);
     } else if (!hasEarlierFormat) {
       addToTail(section);
-    } else if (section.hasFlag(StateSection.ENDS_IMPORT)) {
-      throw new MalformedDataException(
-          "the log has both an earlier release's import and this release's; repeat the change");
     } else {
       consumer.applyChanges(section.changes(), /* isEarlierFormat= */ false);
     }

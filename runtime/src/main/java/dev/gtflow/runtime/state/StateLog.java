@@ -1,7 +1,6 @@
 package dev.gtflow.runtime.state;
 
 import static dev.gtflow.runtime.state.StateSection.ENDS_FLUSH;
-import static dev.gtflow.runtime.state.StateSection.ENDS_IMPORT;
 import static dev.gtflow.runtime.state.StateSection.STARTS_FLUSH;
 
 import dev.gtflow.api.codec.Text;
@@ -48,15 +47,6 @@ public final class StateLog implements CheckpointParticipant {
     STORING
   }
 
-  /** Why the log must get a new pass before any manifest. */
-  private enum Origin {
-    /** It needs none. */
-    LOG,
-    /** A replay has flushed, or has read an earlier format. */
-    CONVERSION,
-    IMPORT
-  }
-
   private final KeyedStore store;
   private final ColumnSet columns;
   private final StateMemory memory;
@@ -67,7 +57,10 @@ public final class StateLog implements CheckpointParticipant {
   private final FlushSchedule schedule;
   private final StateReplay replay;
   private Pass pass = Pass.NONE;
-  private Origin origin = Origin.LOG;
+
+  /** Whether a replay or an import has left state that only a new pass can describe. */
+  private boolean hasUnloggedState;
+
   private long lastFlushNumber;
   private long passFlushBytes;
 
@@ -163,9 +156,7 @@ public final class StateLog implements CheckpointParticipant {
 
   @Override
   public boolean isSnapshotNeeded() {
-    return pass == Pass.NONE
-        && (schedule.isDue() || origin != Origin.LOG)
-        && !getRuns().isBacklogged();
+    return pass == Pass.NONE && (schedule.isDue() || hasUnloggedState) && !getRuns().isBacklogged();
   }
 
   @Override
@@ -219,11 +210,11 @@ public final class StateLog implements CheckpointParticipant {
             : Optional.empty();
     boolean trimsMuch =
         manifest.isPresent()
-            && (origin != Origin.LOG || (pass == Pass.STORING && getRuns().hasStoredRuns()));
+            && (hasUnloggedState || (pass == Pass.STORING && getRuns().hasStoredRuns()));
     if (manifest.isPresent() && pass == Pass.STORING) {
-      flags |= ENDS_FLUSH | (origin == Origin.IMPORT ? ENDS_IMPORT : 0);
+      flags |= ENDS_FLUSH;
       pass = Pass.NONE;
-      origin = Origin.LOG;
+      hasUnloggedState = false;
     }
     flags |= manifest.isPresent() && getRuns().hasStoredRuns() ? StateSection.HAS_STORED_RUNS : 0;
     updateStatistics();
@@ -252,6 +243,10 @@ public final class StateLog implements CheckpointParticipant {
         && (!cache.getDirtySlots().isEmpty() || store.getWriter().hasChanges())) {
       schedule.requestFlush();
     }
+    if (memory.isExhausted() && getRuns().tryDropRecentPages()) {
+      updateStatistics();
+      store.account.reportBytes();
+    }
     long keyBytes = getKeyBytes();
     if (keyBytes < settledBytes || !memory.isShareNearlyExhausted()) {
       settledBytes = keyBytes;
@@ -267,10 +262,9 @@ public final class StateLog implements CheckpointParticipant {
       return;
     }
     // Only another task's state, or the whole state in an earlier format, has no bound.
-    boolean isLarge =
-        origin != Origin.LOG && grownBytes > memory.getLimitBytes() / UNLOGGED_DIVISOR;
+    boolean isLarge = hasUnloggedState && grownBytes > memory.getLimitBytes() / UNLOGGED_DIVISOR;
     if ((isShort || isLarge) && !cache.getDirtySlots().isEmpty()) {
-      markConverted();
+      hasUnloggedState = true;
       if (mayWriteRuns) {
         delayReplay();
       }
@@ -338,7 +332,7 @@ public final class StateLog implements CheckpointParticipant {
    * {@link #finishImport} follows, or {@link #finishReplay} to read that task's runs in place.
    */
   public void importSection(Bytes section, IntPredicate isLocalHash) {
-    origin = Origin.IMPORT;
+    hasUnloggedState = true;
     replay.setLocalHashes(isLocalHash);
     addSection(section, /* isImport= */ true);
   }
@@ -352,7 +346,7 @@ public final class StateLog implements CheckpointParticipant {
   public void discardChanges() {
     writeChanges();
     store.changes.finishSection().run();
-    origin = Origin.IMPORT;
+    hasUnloggedState = true;
     limitUnloggedState();
   }
 
@@ -392,9 +386,9 @@ public final class StateLog implements CheckpointParticipant {
     schedule.recordChanges(0);
   }
 
-  /** Records that the log no longer describes the changes since the last flush. */
+  /** Records that the log has sections of an earlier format, which a pass must replace. */
   void markConverted() {
-    origin = origin == Origin.LOG ? Origin.CONVERSION : origin;
+    hasUnloggedState = true;
   }
 
   private void addSection(Bytes section, boolean isImport) {
@@ -431,7 +425,7 @@ public final class StateLog implements CheckpointParticipant {
 
   private boolean isManifestDue() {
     return getRuns().hasNewManifest()
-        && (pass == Pass.STORING || (origin == Origin.LOG && !areMergesHeld));
+        && (pass == Pass.STORING || (!hasUnloggedState && !areMergesHeld));
   }
 
   private void flushKeys() {

@@ -28,9 +28,6 @@ public record StateSection(
   /** The manifest has the latest such flush, which makes the changes before that obsolete. */
   static final int ENDS_FLUSH = 2;
 
-  /** That flush holds imported state, which no earlier section describes. */
-  static final int ENDS_IMPORT = 4;
-
   /** The manifest names runs outside this log. */
   static final int HAS_STORED_RUNS = 8;
 

@@ -10,6 +10,7 @@ import dev.gtflow.protocol.wire.WireWriter;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +74,23 @@ class CheckpointerTest {
 
     assertThat(log.getEndIndex()).isGreaterThan(3000);
     assertThat(log.getEndIndex() - log.getFirstIndex()).isLessThan(150);
+  }
+
+  @Test
+  void aSnapshotOverEarlierEntriesEndsWithAnAppendThatCarriesItsTrim() {
+    Counters counters = new Counters();
+    counters.incrementKey(0);
+    log.entries.add(Bytes.wrap(new byte[] {9, 3}));
+    CompletableFuture<Void> written =
+        new Checkpointer(log, Map.of("c", counters), LIMITS, new Metrics()).writeSnapshot();
+
+    while (log.getFirstIndex() == 0) {
+      log.completeAppends(1);
+    }
+
+    assertThat(written).isNotDone();
+    log.completeAppends(1);
+    assertThat(written).isCompleted();
   }
 
   @Test

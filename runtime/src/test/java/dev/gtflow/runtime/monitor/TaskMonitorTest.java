@@ -1,12 +1,29 @@
 package dev.gtflow.runtime.monitor;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.runtime.spec.TaskSpec;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class TaskMonitorTest {
+  @Test
+  void statusNamesALongWaitForStoredState() {
+    TaskGroup group = new TaskGroup(0, TaskGroup.Kind.CHAIN, 1);
+    TaskMonitor monitor =
+        new TaskMonitor(new TaskSpec(new TaskId(1, 0, 0), 1, null, group, null, null), 0);
+
+    monitor.beginStateRead(0);
+
+    assertThat(monitor.createStatus(MILLISECONDS.toNanos(400), null, Optional.empty()).stallCause())
+        .isEmpty();
+    assertThat(monitor.createStatus(MILLISECONDS.toNanos(600), null, Optional.empty()).stallCause())
+        .hasValueSatisfying(cause -> assertThat(cause).contains("stored state"));
+  }
+
   @Test
   void theWaitForStoredStateDoesNotCountAsJobCode() {
     TaskMonitor monitor =

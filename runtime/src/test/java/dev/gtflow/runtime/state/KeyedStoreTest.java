@@ -16,6 +16,7 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.guard.JobLimitError;
 import dev.gtflow.runtime.run.compaction.RunSettings;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -151,7 +152,7 @@ class KeyedStoreTest {
     states.store.commitTransaction();
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(1 << 20);
-    assertThat(states.writeSection().length()).isLessThan(150);
+    assertThat(states.writeSection().length()).isLessThan(100);
   }
 
   @Test
@@ -200,6 +201,34 @@ class KeyedStoreTest {
 
     assertThat(restored.getKeyCount()).isEqualTo(4000);
     assertThat(restored.getLog().getStatistics().runCount()).isBetween(2, 100);
+  }
+
+  @Test
+  void aStoreOnAFullNodeKeepsNoPages() {
+    SimulatedRuns runs = new SimulatedRuns(1);
+    StateMemory memory = new StateMemory(1 << 20);
+    KeyedStore store = runs.createStore(memory, RunSettings.DEFAULT.withInlineBytes(0), 0);
+    ValueState<String> value = store.createValueState("value", Codecs.STRING);
+    store.open();
+    Runnable selectKeys =
+        () ->
+            IntStream.range(0, 200)
+                .forEach(
+                    index -> {
+                      store.selectKey(new byte[] {(byte) index}, 0, 1);
+                      value.set("x".repeat(1000));
+                    });
+    memory.addBytes(1 << 20);
+    for (int round = 0; round < 2; round++) {
+      selectKeys.run();
+      store.getLog().beginSnapshot();
+      store.getLog().writeSection();
+      runs.runFor(Duration.ofSeconds(1));
+      store.getLog().writeSection();
+    }
+
+    assertThat(store.getLog().getStatistics().readPageCount()).isPositive();
+    assertThat(store.getUsedBytes()).isLessThan(10_000);
   }
 
   @Test

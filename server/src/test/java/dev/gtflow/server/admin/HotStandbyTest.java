@@ -11,6 +11,7 @@ import dev.gtflow.runtime.spec.TaskSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -93,6 +94,28 @@ class HotStandbyTest {
     }
     cluster.awaitResult(cluster.deployJob(Map.of()));
     return cluster;
+  }
+
+  @Test
+  void refusesATaskWhoseResidentStateFitsOnNoNode() {
+    AdminCluster cluster = deployLargeState(2);
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+
+    assertThatThrownBy(
+            () ->
+                cluster.awaitResult(
+                    cluster.admin.repartitionJob(AdminCluster.JOB, Optional.of(1), Map.of())))
+        .hasMessageContaining("does not fit on any node");
+  }
+
+  @Test
+  void aFailureIsNotToleratedIfTheOthersCannotHoldTheResidentState() {
+    AdminCluster cluster = deployLargeState(3);
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.getStatus().tolerance().present()).isZero();
+    assertThat(cluster.getStatus().warnings())
+        .anyMatch(warning -> warning.contains("could not hold"));
   }
 
   @Test

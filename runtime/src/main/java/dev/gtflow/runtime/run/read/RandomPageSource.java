@@ -103,6 +103,14 @@ final class RandomPageSource extends PageSource {
     evictPages(loadNumber);
   }
 
+  /** Returns whether there were any. */
+  boolean tryDropPages() {
+    boolean hasPages = recentBytes > 0;
+    recentPages.clear();
+    recentBytes = 0;
+    return hasPages;
+  }
+
   void removeReleasedPages() {
     recentPages.keySet().removeIf(page -> page.run().isReleased());
     recentBytes = recentPages.keySet().stream().mapToLong(Span::length).sum();

@@ -77,6 +77,10 @@ public final class RunReader {
   }
 
   /** Excludes the node's page cache. */
+  public boolean tryDropRecentPages() {
+    return source.tryDropPages();
+  }
+
   public long getHeapBytes() {
     return source.getHeapBytes()
         + RunReference.listRuns(references).stream().mapToLong(Run::getHeapBytes).sum();
