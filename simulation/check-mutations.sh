@@ -6,7 +6,7 @@ set -euo pipefail
 
 seed_count=${2:-2000}
 thread_count=${3:-$(nproc)}
-source_directories=(client/src/main runtime/src/main server/src/main protocol/src/main)
+source_directories=(client/src/main runtime/src/main server/src/main protocol/src/main storage/src/main)
 options=(--jobs CHANNEL_TYPES)
 # Compiles only the mutated class. A seed counts only if it passes without that class.
 run_seeds() {
@@ -159,5 +159,24 @@ check_mutation stream_checksum_is_ignored StreamVerifier \
   'actualChecksum != storedChecksum' 'false'
 check_mutation token_coverage_is_ignored ProducerSequence \
   'storedSequence < sequence' 'false'
+
+# Epochs and retransmissions hide these from a cluster's seeds.
+run_seeds() {
+  mvn -B -q -Dquick -pl simulation -am test -Dtest=OverlayTest -Dsurefire.failIfNoSpecifiedTests=false
+}
+check_mutation overlay_accepts_superseded_origin Overlay \
+  'Entry origin = cells.findRunningEntry(frame.originStartId());' 'Entry origin = cells.findRunningEntry(frame.targetStartId());'
+check_mutation overlay_accepts_other_history Overlay \
+  'bundle.historyId() != links.getHistoryId()' 'false'
+check_mutation overlay_does_not_reroute Overlay \
+  'bundles.forEach(frames -> routeFrames(frames, 0));' ''
+check_mutation overlay_timeout_is_fixed ReceiptTimeouts \
+  '4 * meanExcessNanos' '0'
+
+run_seeds() {
+  mvn -B -q -Dquick -pl storage -am test -Dtest=LogTest -Dsurefire.failIfNoSpecifiedTests=false
+}
+check_mutation earlier_entry_confirms_ownership ConfirmationDeferrer \
+  'entryIndex < durableIndex' 'entryIndex <= durableIndex'
 
 exit $((undetected_count > 0))

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * A busy job on one-core machines whose packets cost what they cost on real ones. It prints the
- * figures of journal/overlay.md for {@code -DmachineCount=N -Dtopology=direct|grid|cells}.
+ * figures of journal/overlay.md for {@code -DmachineCount=N -Dtopology=direct|grid|cells|pairs}.
  */
 @Tag("slow")
 class MessageLoadTest {
@@ -37,21 +37,27 @@ class MessageLoadTest {
   private static final Duration PACKET_COST =
       Duration.ofNanos(1000 * Long.getLong("packetMicros", 170));
 
+  private static final long STALL_NANOS = Duration.ofMillis(8).toNanos();
   private static final int WARM_UP_SECONDS = 8;
   private static final int MEASURED_SECONDS = 4;
 
   private final Simulator simulator = new Simulator(Long.getLong("firstSeed", 1));
+  private final Random stallRandom = new Random(1);
   private final Workload workload = createWorkload();
   private final SimulatedCluster cluster = workload.getCluster();
 
   @Test
   void keepsPacketsAndConnectionsFewThroughAMassFailure() {
     workload.awaitCommand();
+    cluster.getNodes().forEach(this::scheduleStall);
     runLoad(WARM_UP_SECONDS);
     double meanPacketRate = measureLoad("steady");
     finishInput("steady");
     assertThat(cluster.findController().orElseThrow().getNode().getControl().getRecentFailovers())
         .isEmpty();
+    if (Boolean.getBoolean("isSteadyOnly")) {
+      return;
+    }
 
     List<SimulatedNode> nodes = new ArrayList<>(cluster.getServers());
     Collections.shuffle(nodes, new Random(1));
@@ -86,6 +92,21 @@ class MessageLoadTest {
             SinkSettings.DEFAULT,
             /* hasHotStandbys= */ false,
             TOPOLOGY));
+  }
+
+  /**
+   * Takes a tenth of the core, as a hypervisor or a compiler thread does, mostly in short slices.
+   */
+  private void scheduleStall(SimulatedNode node) {
+    long stallNanos = (long) (STALL_NANOS * Math.min(20, Math.exp(stallRandom.nextGaussian())));
+    simulator.schedule(
+        (long) (stallRandom.nextExponential() * 16 * STALL_NANOS),
+        () -> {
+          if (!node.getProcess().isPaused()) {
+            node.getProcess().getMainLoop().execute(() -> simulator.chargeTime(stallNanos));
+          }
+          scheduleStall(node);
+        });
   }
 
   /** Gives nearly every task input for each tick. */

@@ -55,8 +55,8 @@ class OverlayTest {
   @CsvSource({
     "DIRECT, 99, 198, 198",
     "GRID, 30, 80, 120",
-    "CELLS, 30, 12, 120",
-    "AUTO, 30, 24, 120"
+    "PAIRS, 30, 24, 120",
+    "AUTO, 30, 12, 120"
   })
   void boundsTheWritesAndConnectionsOfAnAllToAllRound(
       Topology topology, int maxPeerCount, int maxMeanWriteCount, int maxWriteCount) {
@@ -132,6 +132,13 @@ class OverlayTest {
 
     assertThat(origin.countRepliers(1)).isEqualTo(100);
     assertThat(endpoints.get(10).process.getNetwork().getReceivedByteCount()).isLessThan(2_000_000);
+    long relayedBytes = endpoints.get(17).process.getNetwork().getReceivedByteCount();
+    origin.sendRequest(endpoints.get(27), 2);
+    runMillis(30);
+    assertThat(origin.countRepliers(2)).isOne();
+    assertThat(endpoints.get(17).process.getNetwork().getReceivedByteCount())
+        .as("a small frame keeps its relays")
+        .isEqualTo(relayedBytes);
   }
 
   @ParameterizedTest
@@ -165,8 +172,8 @@ class OverlayTest {
 
   @ParameterizedTest
   @ValueSource(ints = {10, 11, 20, 21})
-  void onePausedRelayDelaysNoFrameByDefault(int relayIndex) {
-    startCluster(100, 0, Topology.AUTO);
+  void onePausedRelayDelaysNoFrameOfPairs(int relayIndex) {
+    startCluster(100, 0, Topology.PAIRS);
     runMillis(4000);
     endpoints.get(15).sendRequest(endpoints.get(25), 1);
     runMillis(100);
@@ -321,7 +328,7 @@ class OverlayTest {
   }
 
   private void startConnectedCluster() {
-    startCluster(100, 0, Topology.CELLS);
+    startCluster(100, 0, Topology.AUTO);
     runMillis(4000);
   }
 

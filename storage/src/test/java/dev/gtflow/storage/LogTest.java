@@ -306,7 +306,7 @@ class LogTest {
     assertThat(getServer(0).getProcess().getFrameCount() - frameCount).isEqualTo(2 * 62);
 
     confirmation = log.confirmOwnership();
-    cluster.simulator.runFor(Duration.ofMillis(600));
+    cluster.simulator.runFor(Duration.ofMillis(850));
     assertThat(confirmation).as("without a next entry").isDone();
   }
 

@@ -27,8 +27,12 @@ final class LinkTable {
   /** How long a relay waits for the frames of other origins, whose ticks coincide. */
   private static final long COLLECTION_NANOS = MILLISECONDS.toNanos(3);
 
-  /** A write costs a small machine 0.1 to 0.2 ms, and its reply as much again. */
-  private static final long PAUSE_NANOS_PER_WRITE = MICROSECONDS.toNanos(500);
+  /**
+   * A write costs a small machine 0.1 to 0.2 ms, and its reply as much again. A shorter pause
+   * trades CPU for latency.
+   */
+  private static final long PAUSE_NANOS_PER_WRITE =
+      MICROSECONDS.toNanos(Long.getLong("gtflow.relayPauseMicros", 500));
 
   private static final long MIN_PAUSE_NANOS = MILLISECONDS.toNanos(2);
   private static final long MAX_PAUSE_NANOS = MILLISECONDS.toNanos(40);

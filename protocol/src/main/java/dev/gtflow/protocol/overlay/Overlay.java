@@ -39,7 +39,11 @@ public final class Overlay implements FrameRouter {
   private static final int MAX_WORKER_FRAME_BYTES = 8 << 10;
 
   private static final long MAX_WORKER_BYTES_PER_SECOND = 1 << 20;
-  private static final long RATE_WINDOW_NANOS = SECONDS.toNanos(1);
+
+  /**
+   * Larger frames have a rate of their own, so their bursts move no small frame to other relays.
+   */
+  private static final int MAX_LIGHT_FRAME_BYTES = 1 << 10;
 
   /** Standby connections wait until a series of metadata changes has probably ended. */
   private static final long STANDBY_DELAY_NANOS = SECONDS.toNanos(2);
@@ -57,14 +61,13 @@ public final class Overlay implements FrameRouter {
   private final LinkTable links;
   private final RelaySelector selector;
   private final DuplicateFilter duplicates = new DuplicateFilter();
+  private final RateMeter lightRate = new RateMeter();
+  private final RateMeter bulkRate = new RateMeter();
   private final long localStartId;
   private final Counter deliveryCounter;
   private final Counter relayCounter;
   private final Counter timeoutCounter;
   private CellMap cells;
-  private long rateWindowEndNanos;
-  private long windowBytes;
-  private long previousWindowBytes;
   private boolean isStandbyScheduled;
 
   /** {@code silenceListener} gets the identifier of a neighbor whose receipt has timed out. */
@@ -112,11 +115,12 @@ public final class Overlay implements FrameRouter {
       // No relay would take the frame. After a mass failure, hundreds of dials would be in vain.
       return cells.isSparse() && !links.isConnected(target.node);
     }
-    if (!cells.isSparse() && !isCombinable(local, target, byteCount, route)) {
+    RateMeter meter = byteCount <= MAX_LIGHT_FRAME_BYTES ? lightRate : bulkRate;
+    long rate = meter.getBytesPerSecond(loop.nowNanos());
+    if (!cells.isSparse() && !isCombinable(local, target, byteCount, rate, route)) {
       return false;
     }
-    long rate = getSentBytesPerSecond();
-    windowBytes += byteCount;
+    meter.addBytes(byteCount);
     int column = topology.selectColumn(target.column, rate);
     long targetStartId = target.node.startId();
     boolean usesBothRoutes = cells.isSparse() && topology.usesBothRoutes(byteCount, rate);
@@ -152,7 +156,7 @@ public final class Overlay implements FrameRouter {
     if (local == null || target == null) {
       return 0;
     }
-    int column = topology.selectColumn(target.column, getSentBytesPerSecond());
+    int column = topology.selectColumn(target.column, bulkRate.getBytesPerSecond(loop.nowNanos()));
     Entry relay = selector.findRelay(cells, local.cell, column, local, /* isSecondary= */ false);
     return relay == null || relay == target ? 0 : links.getSocketQueueBytes(relay.node);
   }
@@ -167,21 +171,12 @@ public final class Overlay implements FrameRouter {
         : 0;
   }
 
-  private boolean isCombinable(Entry local, Entry target, long byteCount, Route route) {
+  private static boolean isCombinable(
+      Entry local, Entry target, long byteCount, long bytesPerSecond, Route route) {
     return route == Route.PRIMARY
         && (local.isCombined || target.isCombined)
         && byteCount <= MAX_WORKER_FRAME_BYTES
-        && getSentBytesPerSecond() <= MAX_WORKER_BYTES_PER_SECOND;
-  }
-
-  private long getSentBytesPerSecond() {
-    long nowNanos = loop.nowNanos();
-    if (nowNanos >= rateWindowEndNanos) {
-      previousWindowBytes = nowNanos < rateWindowEndNanos + RATE_WINDOW_NANOS ? windowBytes : 0;
-      windowBytes = 0;
-      rateWindowEndNanos = nowNanos + RATE_WINDOW_NANOS;
-    }
-    return Math.max(windowBytes, previousWindowBytes);
+        && bytesPerSecond <= MAX_WORKER_BYTES_PER_SECOND;
   }
 
   private void handleBundle(Peer sender, Bundle bundle) {

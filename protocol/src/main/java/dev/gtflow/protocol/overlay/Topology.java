@@ -6,7 +6,7 @@ package dev.gtflow.protocol.overlay;
  */
 public enum Topology {
   /**
-   * {@link #PAIRS} in a large cluster. In a small one, only a machine's many workers send through
+   * {@link #CELLS} in a large cluster. In a small one, only a machine's many workers send through
    * its server.
    */
   AUTO,
@@ -20,8 +20,9 @@ public enum Topology {
   /** One server of each cell relays for all of it, and more do as the traffic grows. */
   CELLS,
   /**
-   * Like {@link #CELLS}, but light traffic takes both routes at once. A cell has more servers than
-   * a stripe can spare, so a commit would otherwise wait for the slowest of all relays.
+   * Like {@link #CELLS}, but light traffic takes both routes at once, so a relay that stalls delays
+   * nothing. It doubles the bytes, and on 400 machines commits were slower, so it is not the
+   * default. Use it where {@code gtflow_relay_timeouts_total} keeps rising.
    */
   PAIRS;
 
@@ -32,7 +33,7 @@ public enum Topology {
   private static final int MAX_ALWAYS_DUPLICATED_BYTES = 128;
 
   boolean usesBothRoutes(long frameBytes, long sentBytesPerSecond) {
-    return (this == AUTO || this == PAIRS)
+    return this == PAIRS
         && (frameBytes <= MAX_ALWAYS_DUPLICATED_BYTES
             || sentBytesPerSecond < BYTES_PER_SECOND_PER_RELAY);
   }

@@ -54,6 +54,17 @@ public final class Messenger {
 
   private static final long NO_CALL = 0;
 
+  /** A {@link MessageType}, whose own methods are reflective calls. */
+  private record TypeInfo(int id, boolean urgent, boolean crossesHistories) {}
+
+  private static final ClassValue<TypeInfo> TYPE_INFOS =
+      new ClassValue<>() {
+        @Override
+        protected TypeInfo computeValue(Class<?> type) {
+          return readAnnotation(type);
+        }
+      };
+
   private record Failure(String code, String message) {}
 
   private interface Dispatcher {
@@ -222,7 +233,7 @@ public final class Messenger {
 
   /** Each relay on {@code route} adds a few milliseconds. A large frame is sent directly. */
   public void send(Peer peer, Message message, Route route) {
-    MessageType type = getMessageType(message.getClass());
+    TypeInfo type = getMessageType(message.getClass());
     transmit(peer, type.id(), NO_CALL, message, type.urgent(), route);
   }
 
@@ -270,7 +281,7 @@ public final class Messenger {
   /** The response takes {@code route} too, unless it is large. */
   public <R extends Record> CompletableFuture<R> call(
       Peer peer, Message request, Class<R> responseType, long timeoutNanos, Route route) {
-    MessageType type = getMessageType(request.getClass());
+    TypeInfo type = getMessageType(request.getClass());
     CompletableFuture<R> future = new CompletableFuture<>();
     long callId =
         calls.add(
@@ -293,7 +304,11 @@ public final class Messenger {
     }
   }
 
-  private static MessageType getMessageType(Class<?> type) {
+  private static TypeInfo getMessageType(Class<?> type) {
+    return TYPE_INFOS.get(type);
+  }
+
+  private static TypeInfo readAnnotation(Class<?> type) {
     MessageType messageType = type.getAnnotation(MessageType.class);
     if (messageType == null || messageType.id() <= Network.KEEPALIVE_FRAME_TYPE) {
       throw new IllegalArgumentException(
@@ -301,7 +316,7 @@ public final class Messenger {
               + " needs a @MessageType with an id above "
               + Network.KEEPALIVE_FRAME_TYPE);
     }
-    return messageType;
+    return new TypeInfo(messageType.id(), messageType.urgent(), messageType.crossesHistories());
   }
 
   private void respond(

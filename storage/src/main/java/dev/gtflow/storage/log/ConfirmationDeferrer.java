@@ -19,12 +19,12 @@ final class ConfirmationDeferrer {
   /** A log without an append for this long polls at once. */
   private static final long BUSY_NANOS = SECONDS.toNanos(1);
 
-  /** Covers a default checkpoint interval and its commit. */
-  private static final long MIN_WAIT_NANOS = MILLISECONDS.toNanos(500);
+  /** Covers two default checkpoint intervals and a commit. */
+  private static final long MIN_WAIT_NANOS = MILLISECONDS.toNanos(750);
 
   private static final long MAX_WAIT_NANOS = SECONDS.toNanos(1);
 
-  /** Below this commit latency, the members have time for the poll that a client waits for. */
+  /** Below this commit latency, a narrow stripe has time for the poll that a client waits for. */
   private static final long OVERLOAD_NANOS = MILLISECONDS.toNanos(150);
 
   private static final int MIN_NODE_COUNT = 64;
@@ -56,7 +56,7 @@ final class ConfirmationDeferrer {
     long commitNanos = context.selector().getSustainedCommitNanos();
     if (!isLargeCluster()
         || context.loop().nowNanos() - lastDurableNanos > BUSY_NANOS + commitNanos
-        || (isQuery && commitNanos < OVERLOAD_NANOS)) {
+        || (isQuery && !isRelayed() && commitNanos < OVERLOAD_NANOS)) {
       return poll.get();
     }
     Request request = new Request(endIndex);
@@ -75,8 +75,11 @@ final class ConfirmationDeferrer {
 
   /** A small cluster's polls are cheap, and its flushes and idle timers should not wait. */
   private boolean isLargeCluster() {
-    return context.messenger().getRerouteNanos() > 0
-        || context.view().getNodes().size() >= MIN_NODE_COUNT;
+    return isRelayed() || context.view().getNodes().size() >= MIN_NODE_COUNT;
+  }
+
+  private boolean isRelayed() {
+    return context.messenger().getRerouteNanos() > 0;
   }
 
   /** Call this after the marks of the entries below {@code durableIndex} count as confirmed. */
