@@ -37,7 +37,9 @@ public interface Log {
   /** Allows the entries below {@code index}, which must all be durable, to be deleted. */
   void trim(long index);
 
-  /** Lets the incomplete appends use the reserve of full disks, if they are small. */
+  /**
+   * Lets the incomplete appends use the reserve of full disks, if they are small or of a state log.
+   */
   default void useDiskReserve() {}
 
   /** Completes once a write quorum has confirmed that no higher epoch has sealed the log. */

@@ -129,6 +129,23 @@ class RangeReadTest {
     assertThat(appended).isNotDone();
   }
 
+  @Test
+  void leavesAReserveOfSpaceForMerges() {
+    for (int index = 0; index < 200; index++) {
+      log.append(entry);
+    }
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+    cluster.servers.forEach(
+        server -> server.getDisk().setCapacityBytes(server.getDisk().getUsedBytes() + 180_000));
+    CompletableFuture<Void> appended = log.append(Bytes.wrap(new byte[70_000]));
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+    assertThat(appended).isNotDone();
+
+    log.useDiskReserve();
+
+    cluster.awaitResult(appended);
+  }
+
   private TestServer getMember(int index) {
     String nodeId =
         cluster.controller.getSegmentList(LOG_ID).segments().get(0).members().get(index).nodeId();

@@ -74,7 +74,8 @@ final class LevelLog {
             context.services().mainLoop(),
             opened.join(),
             new Run.InLog(id, location),
-            context.settings().chunkBytes()));
+            context.settings().chunkBytes(),
+            /* mayUseReserve= */ level != Logged.FLUSH_LEVEL));
   }
 
   /** Called in the action in which the store gets its reference to {@code run}. */

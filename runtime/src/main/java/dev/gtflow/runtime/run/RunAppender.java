@@ -22,10 +22,13 @@ final class RunAppender implements RunOutput {
   private final Log log;
   private final Run.InLog destination;
   private final int chunksPerEntry;
+  private final boolean mayUseReserve;
   private final List<Bytes> chunks = new ArrayList<>();
   private final Deque<CompletableFuture<?>> appends = new ArrayDeque<>();
 
-  RunAppender(EventLoop mainLoop, Log log, Run.InLog destination, int chunkBytes) {
+  RunAppender(
+      EventLoop mainLoop, Log log, Run.InLog destination, int chunkBytes, boolean mayUseReserve) {
+    this.mayUseReserve = mayUseReserve;
     this.mainLoop = mainLoop;
     this.log = log;
     this.destination = destination;
@@ -65,6 +68,12 @@ final class RunAppender implements RunOutput {
     chunks.clear();
     CompletableFuture<Void> durable = new CompletableFuture<>();
     appends.add(durable);
-    mainLoop.execute(() -> log.append(entry).thenAccept(durable::complete));
+    mainLoop.execute(
+        () -> {
+          log.append(entry).thenAccept(durable::complete);
+          if (mayUseReserve) {
+            log.useDiskReserve();
+          }
+        });
   }
 }

@@ -34,6 +34,8 @@ import java.util.function.Consumer;
 final class RunMaintenance {
   private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private static final long COPY_REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private enum MergeState {
     IDLE,
     AWAITING_PERMIT,
@@ -135,7 +137,12 @@ final class RunMaintenance {
     timer.cancel();
     if (!inventory.references().isEmpty()) {
       // Entries expire, and idle sweeps become due, without any event.
-      timer = context.loop().schedule(REVIEW_NANOS, this::startDueWork);
+      timer =
+          context
+              .loop()
+              .schedule(
+                  inventory.listInheritedIndexes().isEmpty() ? REVIEW_NANOS : COPY_REVIEW_NANOS,
+                  this::startDueWork);
     }
     long nowNanos = context.loop().nowNanos();
     if (fitsInline()) {
@@ -163,6 +170,7 @@ final class RunMaintenance {
 
   private void storeRun(Run run) {
     isStoring = true;
+    policy.recordStoring(true, context.loop().nowNanos());
     Iterator<Bytes> chunks = ((Run.InMemory) run.getContent()).bytes().chunks().iterator();
     logs.get(FLUSH_LEVEL).startRun(output -> appendChunks(run, chunks, output));
   }
@@ -183,6 +191,7 @@ final class RunMaintenance {
           logs.get(FLUSH_LEVEL).endRun(run.getDescriptor());
           pendingFlushes.remove(run);
           isStoring = false;
+          policy.recordStoring(false, context.loop().nowNanos());
           startDueWork();
           onChange.run();
         });
@@ -219,10 +228,11 @@ final class RunMaintenance {
                 services.compactions().selectLoop(plan.kind()))
             .start();
     merge = result;
-    runOnLoop(result, merged -> applyMerge(plan, merged));
+    long startNanos = context.loop().nowNanos();
+    runOnLoop(result, merged -> applyMerge(plan, merged, startNanos));
   }
 
-  private void applyMerge(CompactionPlan plan, Compaction.Result result) {
+  private void applyMerge(CompactionPlan plan, Compaction.Result result, long startNanos) {
     Optional<RunDescriptor> output = result.output().map(Run::getDescriptor);
     long outputBytes = output.map(RunDescriptor::byteCount).orElse(0L);
     mergedBytes += outputBytes;
@@ -232,8 +242,9 @@ final class RunMaintenance {
       output.ifPresent(logs.get(plan.level())::endRun);
     }
     if (plan.kind() == CompactionPlan.Kind.SWEEP) {
+      long nowNanos = context.loop().nowNanos();
       policy.recordSweep(
-          getInventory(), result.mergedRange(), outputBytes, context.loop().nowNanos());
+          getInventory(), result.mergedRange(), outputBytes, nowNanos - startNanos, nowNanos);
     }
     reader.setReferences(
         plan.applyResult(reader.getReferences(), result.mergedRange(), result.output()));

@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Writes new shards of state logs directly into extents, one extent's queued shards at a time. Runs
@@ -35,17 +36,23 @@ final class ExtentAppender {
 
   private final ExtentStore extents;
   private final MemoryBudget budget;
-  private final long reservedDiskBytes;
+  private final StorageSettings settings;
+  private final LongSupplier storedBytes;
   private final Counter byteCounter;
   private final Map<Target, Batch> batches = new LinkedHashMap<>();
   private long queuedBytes;
   private boolean isWriting;
 
   ExtentAppender(
-      ExtentStore extents, MemoryBudget budget, StorageSettings settings, Metrics metrics) {
+      ExtentStore extents,
+      MemoryBudget budget,
+      StorageSettings settings,
+      LongSupplier storedBytes,
+      Metrics metrics) {
     this.extents = extents;
     this.budget = budget;
-    reservedDiskBytes = settings.reservedDiskBytes();
+    this.settings = settings;
+    this.storedBytes = storedBytes;
     byteCounter =
         metrics.counter("gtflow_state_written_bytes_total", "Shard bytes of runs stored.");
   }
@@ -82,10 +89,15 @@ final class ExtentAppender {
     isWriting = true;
     Target target = batches.keySet().iterator().next();
     Batch batch = Objects.requireNonNull(batches.remove(target));
+    long usedBytes = storedBytes.getAsLong();
+    // Flushes stop as early as repair does, so that merges and checkpoints can still free space.
     extents.writeShards(
         target.segment(),
         batch.shards,
-        freeBytes -> target.mayUseReserve() ? reservedDiskBytes / 8 : reservedDiskBytes,
+        freeBytes ->
+            target.mayUseReserve()
+                ? settings.reservedDiskBytes() / 2
+                : settings.getRepairReserveBytes(usedBytes + freeBytes),
         isDurable -> {
           isWriting = false;
           queuedBytes -= batch.byteCount;

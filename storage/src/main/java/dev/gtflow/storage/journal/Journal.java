@@ -76,7 +76,12 @@ public final class Journal {
         new ExtentStore(
             historyLoop, directory.getExtents(), startup.getExtentGroups(), this::getNeededRange);
     extentAppender =
-        new ExtentAppender(extents, environment.getMemoryBudget().createShare(), settings, metrics);
+        new ExtentAppender(
+            extents,
+            environment.getMemoryBudget().createShare(),
+            settings,
+            this::sumLiveBytes,
+            metrics);
     // Files are recycled on the batch loop, so a read there finds every shard that was live.
     batchReader =
         new ShardReader(batchLoop, directory, index, this::getNeededRange, this::handleCorruption);

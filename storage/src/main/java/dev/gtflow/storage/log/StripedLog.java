@@ -190,8 +190,9 @@ final class StripedLog implements Log, SegmentWriter.Listener {
 
   @Override
   public void useDiskReserve() {
-    if (pendingEntries.stream().mapToLong(entry -> entry.data().length()).sum()
-        <= MAX_RESERVE_BYTES) {
+    if (id.kind() == LogId.Kind.STATE
+        || pendingEntries.stream().mapToLong(entry -> entry.data().length()).sum()
+            <= MAX_RESERVE_BYTES) {
       reserveEndIndex = getEndIndex();
     }
   }

@@ -42,12 +42,24 @@ public final class CompactionPolicy {
   /** The input that has waited for a split goes before the copying of the inherited runs. */
   private static final long INHERITANCE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /**
+   * All tasks of a split copy at once, so each pauses for this multiple of its last sweep's time.
+   */
+  private static final int COPY_PAUSE_FACTOR = 3;
+
+  /** A flush that takes this long probably waits for disk space, which only sweeps can free. */
+  private static final long FLUSH_STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final RunSettings settings;
   private final long startNanos;
   private final HashRange range;
   private long sweepHash;
   private long creditBytes;
+  private long sweepStartNanos;
   private long sweepEndNanos;
+
+  /** When the flush that is being stored began, or {@link Long#MAX_VALUE}. */
+  private long storingStartNanos = Long.MAX_VALUE;
 
   /** Whether the last sweep found much garbage, as the following ones then probably do. */
   private boolean isShrinking;
@@ -57,6 +69,7 @@ public final class CompactionPolicy {
     this.range = range;
     this.sweepHash = sweepHash;
     startNanos = nowNanos;
+    sweepStartNanos = nowNanos;
     sweepEndNanos = nowNanos;
   }
 
@@ -68,9 +81,18 @@ public final class CompactionPolicy {
     creditBytes += SWEEP_BYTES_PER_FLUSHED_BYTE * byteCount;
   }
 
+  public void recordStoring(boolean isStoring, long nowNanos) {
+    storingStartNanos = isStoring ? nowNanos : Long.MAX_VALUE;
+  }
+
   /** Records a sweep of {@code mergedRange}, before its result replaces {@code inventory}. */
   public void recordSweep(
-      RunInventory inventory, HashRange mergedRange, long outputBytes, long nowNanos) {
+      RunInventory inventory,
+      HashRange mergedRange,
+      long outputBytes,
+      long durationNanos,
+      long nowNanos) {
+    sweepStartNanos = nowNanos - durationNanos;
     sweepHash = mergedRange.end() == range.end() ? range.start() : mergedRange.end();
     creditBytes = Math.max(0, creditBytes - outputBytes);
     sweepEndNanos = nowNanos;
@@ -174,13 +196,15 @@ public final class CompactionPolicy {
     }
     boolean isCopyDue =
         nowNanos - startNanos >= INHERITANCE_DELAY_NANOS
+            && nowNanos - sweepEndNanos >= COPY_PAUSE_FACTOR * (sweepEndNanos - sweepStartNanos)
             && !inventory.listInheritedIndexes().isEmpty();
     if (isCopyDue || computeSweepDebtBytes(inventory) > 0) {
       return true;
     }
     long baseBytes = inventory.estimateBaseBytes();
     long idleNanos = IDLE_SWEEP_NANOS * (sweepBytes / settings.sweepBytes());
-    boolean isIdleSweepDue = nowNanos - sweepEndNanos >= idleNanos;
+    boolean isIdleSweepDue =
+        nowNanos - sweepEndNanos >= idleNanos || nowNanos - FLUSH_STALL_NANOS >= storingStartNanos;
     if (inventory.sumUpperBytes() > UPPER_RATIO * baseBytes
         && (isIdleSweepDue || creditBytes >= Math.min(sweepBytes, baseBytes))) {
       return true;
