@@ -7,6 +7,7 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.SimulatedDisk;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -144,6 +145,34 @@ class RangeReadTest {
     log.useDiskReserve();
 
     cluster.awaitResult(appended);
+  }
+
+  @Test
+  void overlapsTheReadsOfASlowDisk() {
+    getMember(0)
+        .getDisk()
+        .failReadsIf(
+            path -> {
+              cluster.simulator.chargeTime(TimeUnit.MILLISECONDS.toNanos(1));
+              return false;
+            });
+    CompletableFuture<List<Bytes>> result = new CompletableFuture<>();
+    long startNanos = cluster.simulator.nowNanos();
+
+    getMember(0)
+        .getStorage()
+        .getLogService()
+        .getRangeReader()
+        .readRanges(
+            Collections.nCopies(64, new EntryRange(LOG_ID, 0, ENTRY_BYTES, 0, 8)),
+            false,
+            () -> false,
+            result::complete);
+
+    assertThat(cluster.awaitResult(result)).hasSize(64).containsOnly(entry.slice(0, 8));
+    assertThat(countReadBytes(getMember(0))).isEqualTo(64 * 8);
+    assertThat(cluster.simulator.nowNanos() - startNanos)
+        .isBetween(TimeUnit.MILLISECONDS.toNanos(2), TimeUnit.MILLISECONDS.toNanos(10));
   }
 
   private TestServer getMember(int index) {

@@ -39,6 +39,8 @@ public final class ExtentRangeReader {
   /** Longer reads are read-ahead, which must not delay a blocked task or count as slow. */
   private static final int MAX_PAGE_BYTES = 32 << 10;
 
+  private static final long NO_PAGE = -1;
+
   private record Read(ShardRange range, long deadlineNanos, Consumer<Shard> callback) {}
 
   private final Environment environment;
@@ -88,17 +90,24 @@ public final class ExtentRangeReader {
     }
     EventLoop loop = idleLoops.poll();
     if (loop != null) {
-      loop.execute(() -> serveReads(loop));
+      loop.execute(() -> serveReads(loop, NO_PAGE));
     }
   }
 
-  private void serveReads(EventLoop loop) {
-    long pageNanos = -1;
+  /** Each slow read is an action of its own, so that simulated loops overlap as threads do. */
+  private void serveReads(EventLoop loop, long lastPageNanos) {
+    long pageNanos = lastPageNanos;
     for (Read read = takeRead(loop, pageNanos); read != null; read = takeRead(loop, pageNanos)) {
       long startNanos = loop.nowNanos();
       Shard shard = startNanos < read.deadlineNanos() ? readRange(read.range()) : MISSING_SHARD;
-      pageNanos = read.range().length() > MAX_PAGE_BYTES ? -1 : loop.nowNanos() - startNanos;
+      long elapsedNanos = loop.nowNanos() - startNanos;
+      pageNanos = read.range().length() > MAX_PAGE_BYTES ? NO_PAGE : elapsedNanos;
       read.callback().accept(shard);
+      if (elapsedNanos > CACHED_READ_NANOS) {
+        long slowNanos = pageNanos;
+        loop.execute(() -> serveReads(loop, slowNanos));
+        return;
+      }
     }
   }
 
