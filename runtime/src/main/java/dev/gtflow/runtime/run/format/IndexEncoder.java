@@ -13,6 +13,10 @@ final class IndexEncoder {
   private long hash;
   private long endOffset;
 
+  int getChildCount() {
+    return childCount;
+  }
+
   int getSize() {
     return children.getSize();
   }

@@ -21,6 +21,9 @@ public final class RunEncoder {
   /** A page ends within a key only at this multiple of its size, so most separators are a hash. */
   private static final int MAX_PAGE_FACTOR = 3;
 
+  /** The top index stays in memory, so it must be small also if separators are long. */
+  private static final int MIN_PARTITION_PAGE_COUNT = 16;
+
   private static final Separator FIRST_SEPARATOR = new Separator(0, Bytes.EMPTY, Bytes.EMPTY);
 
   private final long runId;
@@ -210,7 +213,8 @@ public final class RunEncoder {
     finishPage(hasKeyRecords);
     pageSeparator = separator;
     int filterBytes = fingerprintCount * KeyFilter.BITS_PER_KEY / Byte.SIZE;
-    if (partitionIndex.getSize() + filterBytes >= pageBytes) {
+    if (partitionIndex.getSize() + filterBytes >= pageBytes
+        && partitionIndex.getChildCount() >= MIN_PARTITION_PAGE_COUNT) {
       finishPartition();
       partitionSeparator = separator;
     }
