@@ -22,8 +22,8 @@ check_mutation parent_keeps_only_the_last_run RunInventory \
   'firstIndex(), Math::min)' 'firstIndex(), Math::max)'
 check_mutation orphans_are_kept RunMaintenance \
   'logs.forEach(LevelLog::openIfPresent);' ''
-check_mutation inherited_range_is_widened Manifest \
-  'reference.location(), part)' 'reference.location(), range)'
+check_mutation inherited_range_is_widened RunStore \
+  'openRun(stored)), part)' 'openRun(stored)), range)'
 check_mutation swept_hashes_stay_visible RunReference \
   'new HashRange(removed.end(), range.end())' 'range'
 check_mutation inherited_runs_are_kept CompactionPolicy \

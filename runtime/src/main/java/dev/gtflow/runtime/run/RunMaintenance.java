@@ -129,7 +129,7 @@ final class RunMaintenance {
     startDueWork();
   }
 
-  private void startDueWork() {
+  void startDueWork() {
     if (!isActive || mergeState == MergeState.MERGING_INLINE) {
       return;
     }

@@ -21,6 +21,7 @@ import dev.gtflow.runtime.run.read.Lookup;
 import dev.gtflow.runtime.run.read.Run;
 import dev.gtflow.runtime.run.read.RunReader;
 import dev.gtflow.runtime.run.read.RunReference;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,15 +68,7 @@ public final class RunStore {
             this::awaitRead,
             expiryTimes,
             context.settings().chunkBytes());
-    Map<RunDescriptor, Run> runs = new HashMap<>();
-    reader.setReferences(
-        manifest.references().stream()
-            .map(
-                stored ->
-                    new RunReference(
-                        runs.computeIfAbsent(stored.run(), unused -> openRun(stored)),
-                        stored.range()))
-            .toList());
+    reader.setReferences(openReferences(manifest, range));
     policy =
         new CompactionPolicy(
             context.settings(), range, manifest.sweepHash(), context.loop().nowNanos());
@@ -102,16 +95,17 @@ public final class RunStore {
   }
 
   /**
-   * Opens a store that shares {@code sharedHashes}, a part of {@code range}, of the runs of other
-   * tasks, whose ranges must be disjoint. Their logs must keep what {@link #getInheritedIndexes}
-   * names.
+   * Shares the records of {@code hashes} in another task's manifest. This store must own those
+   * hashes, and must never have had a record of that task's keys. The other task's logs must keep
+   * what {@link #getInheritedIndexes} names. The caller advances the expiry times to that task's.
    */
-  public static RunStore inherit(
-      RunContext context, HashRange range, HashRange sharedHashes, List<Bytes> parentManifests) {
-    List<Manifest> parents = parentManifests.stream().map(Manifest::decode).toList();
-    RunStore store = new RunStore(context, Manifest.inherit(range, sharedHashes, parents));
-    store.hasNewManifest = true;
-    return store;
+  public void inheritRuns(Bytes parentManifest, HashRange hashes) {
+    List<RunReference> references = new ArrayList<>(reader.getReferences());
+    references.addAll(openReferences(Manifest.decode(parentManifest), hashes));
+    reader.setReferences(references);
+    inheritedIndexes = maintenance.getInventory().listInheritedIndexes();
+    hasNewManifest = true;
+    maintenance.startDueWork();
   }
 
   /** Starts to store flushes and to merge runs. The task must have recovered its checkpoint log. */
@@ -293,6 +287,22 @@ public final class RunStore {
             ? new RunLocation.Inline(Bytes.concatenate(memory.bytes().chunks()))
             : ((Run.InLog) run.getContent()).location();
     return new Manifest.Reference(run.getDescriptor(), location, reference.range());
+  }
+
+  private List<RunReference> openReferences(Manifest manifest, HashRange hashes) {
+    Map<RunDescriptor, Run> runs = new HashMap<>();
+    List<RunReference> references = new ArrayList<>();
+    for (Manifest.Reference stored : manifest.references()) {
+      stored
+          .range()
+          .intersect(hashes)
+          .ifPresent(
+              part ->
+                  references.add(
+                      new RunReference(
+                          runs.computeIfAbsent(stored.run(), unused -> openRun(stored)), part)));
+    }
+    return references;
   }
 
   private Run openRun(Manifest.Reference stored) {

@@ -26,6 +26,16 @@ final class ColumnIds {
     return names;
   }
 
+  /** Adds the further names of {@code other}, unless it gives any number another name. */
+  boolean tryAdopt(List<String> other) {
+    int commonCount = Math.min(names.size(), other.size());
+    boolean isCompatible = names.subList(0, commonCount).equals(other.subList(0, commonCount));
+    if (isCompatible) {
+      other.forEach(this::getId);
+    }
+    return isCompatible;
+  }
+
   String getName(int id) {
     return names.get(id - 1);
   }

@@ -70,7 +70,7 @@ final class KeyCache {
     return stored;
   }
 
-  /** Replaces the empty runs of a store without keys, and starts the blind replay of a tail. */
+  /** Starts the blind replay of a tail, over runs that have gained all keys of its task. */
   void beginRestore(StoredKeys restored) {
     stored = restored;
     isComplete = restored.runs().isEmpty();

@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Lets a task start on the runs of the one task whose range contains its own, so that a split does
- * not depend on the size of the state. Its sweeps then copy them in the background.
+ * Lets a task start on the runs of a task that it replaces, so that a repartitioning does not
+ * depend on the size of the state. Its sweeps then copy them in the background.
  *
  * <p>The parent's own keys lie at the first hash of its range, which is therefore not shared. Of
  * those, the shared key and the entries of the timer indexes are copied.
@@ -35,8 +35,7 @@ final class RunSharing {
 
   /** Returns whether the store can read the parent's heads as its own. It may block. */
   boolean isPossible(List<String> columnNames, ColumnSet columns) {
-    if (!parentRange.containsRange(range)
-        || range.end() == parentRange.start() + 1
+    if (Math.min(range.end(), parentRange.end()) <= Math.max(range.start(), parentRange.start() + 1)
         || !columnNames.stream()
             .allMatch(
                 name ->
@@ -54,7 +53,8 @@ final class RunSharing {
   }
 
   HashRange getSharedHashes() {
-    return new HashRange(Math.max(range.start(), parentRange.start() + 1), range.end());
+    return new HashRange(
+        Math.max(range.start(), parentRange.start() + 1), Math.min(range.end(), parentRange.end()));
   }
 
   /**
@@ -62,7 +62,8 @@ final class RunSharing {
    * successors add up to the count.
    */
   long estimateShare(long count) {
-    return scaleCount(count, range.end()) - scaleCount(count, range.start());
+    return scaleCount(count, Math.min(range.end(), parentRange.end()))
+        - scaleCount(count, Math.max(range.start(), parentRange.start()));
   }
 
   /** Copies the shared key and this task's timers, once the store has the shared runs. */

@@ -356,8 +356,8 @@ public final class StateLog implements CheckpointParticipant {
   }
 
   /**
-   * Like {@link #finishImport}, but shares the runs where that is possible. The other task must be
-   * the only one with state for this one, and must remain as a retired task.
+   * Like {@link #finishImport}, but shares the runs where that is possible. No other task may have
+   * state of the same keys for this one, and that task must remain as a retired task.
    */
   public CompletableFuture<Void> finishSharedImport() {
     return replay.finishImport(/* mayShareRuns= */ true);

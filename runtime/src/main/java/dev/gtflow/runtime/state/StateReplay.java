@@ -2,17 +2,14 @@ package dev.gtflow.runtime.state;
 
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
-import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.run.RunContext;
 import dev.gtflow.runtime.run.RunStore;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
-import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -79,7 +76,10 @@ final class StateReplay {
             RunStore.restore(context, root.manifest()), new ColumnIds(root.columnNames()));
     RunSharing sharing = new RunSharing(store, source, context.settings());
     CompletableFuture<Void> finished =
-        mayShareRuns && imported.hasStoredRuns() && sharing.isPossible(root.columnNames(), columns)
+        mayShareRuns
+                && imported.hasStoredRuns()
+                && sharing.isPossible(root.columnNames(), columns)
+                && store.cache.getStoredKeys().ids().tryAdopt(resolveColumns(root))
             ? shareRuns(sharing, root, imported)
             : copyRuns(source).thenRun(() -> applyTail(imported, /* isImport= */ true));
     return finished.whenComplete((ignored, failure) -> source.runs().close());
@@ -93,10 +93,13 @@ final class StateReplay {
         present ->
             store.cache.beginRestore(
                 new StoredKeys(
-                    RunStore.restore(context, present.manifest()), resolveColumns(present))));
+                    RunStore.restore(context, present.manifest()),
+                    new ColumnIds(resolveColumns(present)))));
     applyTail(restored, /* isImport= */ false);
     store.getWriter().forgetRows();
-    root.ifPresent(present -> finishBlindReplay(present, restored, count -> count, key -> true));
+    root.ifPresent(
+        present ->
+            finishBlindReplay(present, restored.getKeyCount(), restored.getTotals(), key -> true));
     for (IdleTimerColumn column : store.getIdleTimers()) {
       IntStream.range(0, store.getTable().getSlotLimit()).forEach(column::enqueueSlot);
     }
@@ -113,36 +116,34 @@ final class StateReplay {
 
   private CompletableFuture<Void> shareRuns(
       RunSharing sharing, StateSection.Root root, LogTail imported) {
-    HashRange range = store.cache.getStoredKeys().runs().getRange();
-    RunStore runs =
-        RunStore.inherit(context, range, sharing.getSharedHashes(), List.of(root.manifest()));
-    store.cache.beginRestore(new StoredKeys(runs, resolveColumns(root)));
+    long keyCount = store.cache.getKeyCount() + sharing.estimateShare(imported.getKeyCount());
+    Map<String, Long> totals = columns.getTotals();
+    imported
+        .getTotals()
+        .forEach((name, total) -> totals.merge(name, sharing.estimateShare(total), Long::sum));
+    StoredKeys own = store.cache.getStoredKeys();
+    own.runs().inheritRuns(root.manifest(), sharing.getSharedHashes());
+    store.cache.beginRestore(own);
     return sharing
         .copyTaskKeys()
         .thenRun(
             () -> {
               applyTail(imported, /* isImport= */ true);
-              finishBlindReplay(root, imported, sharing::estimateShare, this::isImportedKey);
+              finishBlindReplay(root, keyCount, totals, this::isImportedKey);
             });
   }
 
-  private ColumnIds resolveColumns(StateSection.Root root) {
+  private List<String> resolveColumns(StateSection.Root root) {
     List<String> names =
         ColumnIds.retireNames(root.columnNames(), store.getInternalColumns()::isRemovedColumn);
     // This fails for a state that the job lacks, before any of its keys is loaded.
     names.forEach(store.getReader()::resolveStoredColumn);
-    return new ColumnIds(names);
+    return names;
   }
 
-  /** {@code share} returns the part of a logged count that belongs to this task. */
   private void finishBlindReplay(
-      StateSection.Root root,
-      LogTail replayed,
-      LongUnaryOperator share,
-      Predicate<Text> isLocalKey) {
-    store.cache.finishRestore(share.applyAsLong(replayed.getKeyCount()));
-    Map<String, Long> totals = new HashMap<>(replayed.getTotals());
-    totals.replaceAll((name, total) -> share.applyAsLong(total));
+      StateSection.Root root, long keyCount, Map<String, Long> totals, Predicate<Text> isLocalKey) {
+    store.cache.finishRestore(keyCount);
     columns.setTotals(totals);
     store.cache.loadKeys(
         root.pinnedKeys().stream()

@@ -195,13 +195,16 @@ final class RunStoreSimulation {
     ModelTask task =
         createTask(
             owner,
-            RunStore.inherit(
-                owner.context, range, range, parents.stream().map(Checkpoint::manifest).toList()),
+            RunStore.create(owner.context, range),
             new Checkpoint(
                 Bytes.EMPTY,
                 model,
                 parents.isEmpty() ? Long.MIN_VALUE : parents.get(0).expiryTime()),
             openCheckpointLog(owner));
+    for (Checkpoint parent : parents) {
+      task.store.inheritRuns(parent.manifest(), range);
+      simulator.runFor(Duration.ofNanos(random.nextLong(20_000_000)));
+    }
     task.advanceExpiry(Math.max(0, task.getExpiryTime()));
     simulator.await(task.writeCheckpoint(), StoreOwner.TIMEOUT);
     return task;

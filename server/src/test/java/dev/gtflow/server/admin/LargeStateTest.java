@@ -82,14 +82,14 @@ class LargeStateTest {
   }
 
   @Test
-  void splitsShareTheRunsUntilTheyAreCopied() {
+  void repartitioningsShareTheRunsUntilTheyAreCopied() {
     AdminCluster large = deploySinglePartition();
     storeKeys(large, 0, 200_000);
     long writtenBytes = countWrittenBytes(large);
     List<String> parentFiles = listStateExtents(large);
 
     large.awaitResult(large.admin.repartitionJob(AdminCluster.JOB, Optional.of(2), Map.of()));
-    large.awaitResult(large.admin.repartitionJob(AdminCluster.JOB, Optional.of(4), Map.of()));
+    large.awaitResult(large.admin.repartitionJob(AdminCluster.JOB, Optional.of(3), Map.of()));
     assertThat(countWrittenBytes(large) - writtenBytes).isLessThan(500_000);
     large.getProcess("b").kill();
     large.simulator.runFor(Duration.ofSeconds(8));

@@ -7,10 +7,8 @@ import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.runtime.run.format.RunDescriptor;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * The durable state of a store.
@@ -37,32 +35,6 @@ public record Manifest(
 
   public static Manifest createEmpty(HashRange range) {
     return new Manifest(range, 0, List.of(), range.start(), Map.of());
-  }
-
-  /**
-   * Returns the manifest of a task that owns {@code range}, and takes over the part {@code
-   * sharedHashes} of it from {@code parents}. A column gets the lowest of their expiry times, so
-   * that no entry expires early.
-   */
-  public static Manifest inherit(HashRange range, HashRange sharedHashes, List<Manifest> parents) {
-    List<Reference> references = new ArrayList<>();
-    Map<Integer, Long> expiryTimes = new TreeMap<>();
-    for (int i = 0; i < parents.size(); i++) {
-      Manifest parent = parents.get(i);
-      if (parents.subList(0, i).stream().anyMatch(other -> other.range.overlaps(parent.range))) {
-        throw new IllegalArgumentException("parent range " + parent.range + " overlaps another");
-      }
-      for (Reference reference : parent.references) {
-        reference
-            .range()
-            .intersect(sharedHashes)
-            .ifPresent(
-                part -> references.add(new Reference(reference.run(), reference.location(), part)));
-      }
-      parent.expiryTimes.forEach((column, time) -> expiryTimes.merge(column, time, Math::min));
-    }
-    parents.forEach(parent -> expiryTimes.keySet().retainAll(parent.expiryTimes.keySet()));
-    return new Manifest(range, 0, references, range.start(), expiryTimes);
   }
 
   /** The content of inline runs is a view of {@code source}. */
