@@ -45,4 +45,29 @@ Raft already batches publications, so "few commits" needed fewer attempts, not a
 
 ## Real servers
 
-REAL
+400 one-core servers with TLS ran the fleet job at 1.5 million events/s, and 180 were paused, the controller among them. Each column is one run, with exact output. Between them,
+the compiler's settings and the confirmations of ownership also changed, so the gain is not this page's alone.
+
+| Seconds | `f6dd92fe`: placement, and the first three and the fifth rows above | `c5c0f681`: all rows | Target |
+|---|---|---|---|
+| Election, from the pause | 2.9 | 2.7 | |
+| Until the tasks are assigned | 5.6 | 4.2 | |
+| Mean seal; rewrite; publication; replay | 1.8; 0.6; 0.7; 1.8 | 0.33; 0.52; 0.56; 0.26 | |
+| Tasks restored: half; last | 11; 16 | 6.4; 7.7 | |
+| Longest latency | 33.5 | **10.2** | 8 |
+| The same when they return; when 10% are killed; when one is | 12; 9.5; in the noise | **4.8; 4.5**; 2.1 | 3; 4; 2 |
+
+In the second run, the oldest record was already 1.6 s old at the pause, and took 2 s more after its task's restore. So **the usual latency of about 1.5 s counts twice**, and lowering it is the largest remaining gain.
+For the next 30 s, rebalancing separated pairs of ledgers, each move with a latency of 3 to 4 s. Three changes followed, whose gain is measured only in tests:
+
+- Two nearly idle tasks of one stage stay together unless the target has none.
+- A server that ignored the election is probed for 0.5 s instead of 0.8.
+- The first of many verdicts waits for the others. In the first run, it had delayed them by a commit of 0.5 s.
+
+## What remains, in order
+
+1. A planned move stalls its keys for a whole takeover, 0.75 s, and its new owner then runs uncompiled code. That is the latency after a return.
+2. Publication is two Raft rounds, often behind another commit. With 220 of 400 voters, each waits for the slowest tenth of the survivors.
+3. Probes could start at the election instead of after the first commit, 0.6 s earlier.
+4. A member reads each small shard of a log separately, up to 256 for one restore.
+
