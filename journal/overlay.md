@@ -2,6 +2,97 @@
 
 ## Problem
 
-On 400 one-core servers with default settings, the fleet job never became current. A task's thread took 0.5% of its core, and the main loop, the kernel and the
-hypervisor took 80%. Each checkpoint cost 512 packets. A control without gtflow, in which each machine only exchanged messages with 256 peers twice a second, kept the
-median machine 37% busy, against 5% with 4 peers. That is about 170 µs for each packet sent or received.
+On 400 one-core servers with default settings, the fleet job never became current; [full-size.md](full-size.md) has the runs and their time tables. A task's thread took 0.5% of its core, and
+the main loop, the kernel and the hypervisor took 80%. Each checkpoint cost 512 packets. A control without gtflow, in which each machine only exchanged messages with 256 peers twice a second, kept the
+median machine 37% busy, against 5% with 4 peers. That is about 170 µs for each packet sent or received. A checkpoint must reach all members to keep the fault tolerance, so packets can be saved, but not frames.
+
+## Design
+
+[The architecture](../docs/architecture.md#the-overlay) describes the result. The decisions behind it:
+
+- **One router for all topologies.** A frame goes to a relay of its origin's cell, to one of its target's, and to the target. Its origin chooses a column, from which each hop starts its search for a usable relay.
+  Column 0 gives cells, and the target's own column gives the grid. The target's column modulo 2, 4 or 8 gives the steps between them, which heavy traffic takes by itself.
+- **Receipts on each hop**, not end to end. The earlier forwarding had [one hop](forwarding.md), because a sender could not tell which of two relays had stopped. Now each node judges only its neighbors, and repeats what a silent one held.
+  So nodes need not agree on relays, and replacing one needs no controller. Members are blamed only after twice the time that this takes.
+- **No probe without a connection.** A log used to probe, and so dial, every member that it missed. Now a complaint about an unconnected node is ignored; its relays probe it. Frames to a node that is down are dropped, not sent directly.
+- **A pause in proportion to the writes.** A relay writes at most 2,000 times a second, whatever the load.
+- **Relays copy each frame once**, behind a header of about 20 bytes, and do not decode it. Slices would need an object for each frame of 30 to 100 bytes.
+
+## Topologies on real machines
+
+400 one-core servers with TLS, 1.5 million events/s, seconds 50 to 100 of the load; one run each. Compare only within a commit: the machines and the compiler settings differ between them.
+
+| Commit | Topology | Socket writes/s: median; highest node | Quorum, mean | `billing` p99 | Node process | Machine idle |
+|---|---|---|---|---|---|---|
+| 9acb93c8 | Direct | | | Never current | 27% | 7% |
+| f6dd92fe | Grid | 1,513; 1,949 | 446 ms | About 5.5 s | 39% | 14% |
+| f6dd92fe | **Cells** | 187; 1,925 | 284 ms | 2 to 3 s | 31% | 44% |
+| c5c0f681 | Pairs: cells, with every light frame on both routes | 310; 1,873 | 166 ms | About 1.3 s | 25% | 52% |
+| c5c0f681 | **Cells** | 200; 2,004 | 143 ms | About 1.1 s | 25% | 53% |
+
+In the grid every machine writes as often as a relay of cells does, because the ticks of 400 machines spread over the whole interval, and every pass writes to all neighbors. The count of 76 writes for each tick assumed one pass.
+
+**Pairs were a wrong guess.** A cell hides 20 members, and a stripe spares 16, so a commit waits for the slowest of 13 relays; and in the first run, one relay paused for 1 to 2 s again and again. The simulation agreed, as below.
+But on real machines the doubled bytes cost more than the shorter tail gained. Avoiding a relay after each timeout came in the same commit, and may have taken that gain. The setting remains for machines that stall often.
+
+## Ownership polls were half of the frames
+
+The first run with cells had 1,310 `UpdateMarks` a second on each node, against 930 shards. No simulation had shown that, since its job had no idle timers and few readers. There were three causes:
+
+| Cause | Change | `UpdateMarks`/s afterwards |
+|---|---|---|
+| A task with idle timers confirms its ownership up to every 100 ms | An entry that is appended after the request and becomes durable proves the same, so a busy log waits for that (`ConfirmationDeferrer`) | |
+| A poll repeated its request after 75 ms, less than a relayed round trip, and reviewed all members at each reply | It waits for the time of a reroute, and backs off | 510 to 810, with the first change |
+| A reader that arrives during a commit needs a confirmation, and on a wide stripe most do. They still polled while commits were fast | The next entry confirms those too | Not measured yet |
+
+## Overload
+
+- A relayed shard is repeated only when no result has arrived for the time of a reroute, and the gaps then double up to two thirds of the members' slow timeout. Before, the first repeat came after 1.6 s at the latest, however slow all commits were.
+- The timeout of receipts follows their mean delay on all of a node's links. It first included the receipts that targets may delay, which always looked early; with 200 ms of latency everywhere, frames were then still repeated after 15 s.
+- On wide stripes, intervals double while commits are slow. In the simulation below, with twice the tasks and 400 µs for a packet, that cut direct commits from 671 to 490 a second, and packets from 1,419 to 1,245.
+  Quorums stayed between 0.5 and 1 s, so **its gain in latency is not shown**.
+
+## Simulation
+
+`MessageLoadTest` charges 170 µs at each end of a packet, and 15 ns a byte, and stalls each main loop for a tenth of the time. 400 machines run about 400 tasks; steady state, one seed:
+
+    mvn test -pl simulation -am -DexcludedGroups= -Dtest=MessageLoadTest -DargLine=-Xmx8g -DmachineCount=400 -Dtopology=cells -DisSteadyOnly
+
+| Topology | Packets/s: mean; highest | Connections, mean | Commits/s | Quorums above 128 ms |
+|---|---|---|---|---|
+| Direct, at intervals of 500 ms | 1,068; 2,170 | 388 | 402 | 96% |
+| Grid | 1,451; 2,596 | 98 | 719 | 6% |
+| Cells | 255; 2,355 | 81 | 662 | 25% |
+| Pairs | 403; 2,683 | 82 | 697 | 6% |
+
+With pairs, all output had resumed 5.3 s after 45% of the servers fell silent, the controller among them.
+
+**It does not reproduce the collapse.** Direct, with 400 µs for a packet and twice the tasks, quorums took up to 2 s, and the run then aborted, probably for lack of heap. Its job lacks the polls above, a machine's threads do not share one core,
+and no compiler runs. For the same reasons it ranks the grid and pairs too high. Its packet rates of grid and cells are in about the real ratio: 1,451 and 255, against 2,552 and 626 with the polls.
+
+The random simulation draws cells, pairs or the grid in half of its runs. That found one fault: a target checked a relayed frame's history id against its origin's last handshake, which relayed frames never renew in the simulation.
+A takeover then waited 2 s for a member that refused it, and went on without the only copy of an entry whose other disk had been rolled back. Bundles now carry the history id instead.
+
+## Many processes on one machine
+
+144 servers as processes on 32 cores, with C1 only, at 540,000 events/s, before the changes to polls; one run each:
+
+| Topology | Packets/s of a node | Cores | `billing` p50; p99 |
+|---|---|---|---|
+| Direct, at intervals of 500 ms | 1,560 | 17.9 | 0.6; 1.2 s |
+| Grid | 1,074 | 24.5 | 1.6; 2.4 s |
+| Cells | 265 | 19.6 | 0.5; 2.0 s |
+
+Loopback packets are cheap, and on a saturated machine each hop waits for a core. So relays gain nothing there, and such runs cannot choose a topology.
+
+The 391 workers of [400 processes](../docs/many-processes.md) now pass through their target's server too. **Their cost was not measured.** The one attempt had 4 to 13 cores of steal time, and neither this version nor 9acb93c8 became current in 55 s.
+
+## What remains, in order
+
+1. **The relays' passes are most of a commit.** A round trip crosses four, each with a pause of up to 20 ms and 39 writes. Separate relays for a cell's output and input would halve both, but double the wake-ups of all other nodes. Relays also run tasks.
+2. **A main loop takes about 20 µs for each frame that it sends or receives**, sockets included. A profile is flat, with many look-ups in cold caches; the codecs are 8% of its Java time. Only fewer frames can bring a node near 7% of its core: a relay would write its cell's
+   small checkpoints as one entry. That changes fencing, so model it first.
+3. Measure 400 processes, and clusters of 64 to 200 machines: the threshold of 64 servers is the one at which the controller stops assuming full connections, not a measured one. The steps for heavy traffic have only a unit test.
+4. **Producers and readers still connect to every owner**, and small producers use their own proxy. With four load machines, they were about 60 of a node's frames a second. Relaying them needs the client's identity and permission in the
+   frame, set by the first node, and a disconnection notice to every target.
+5. Raft's grid and the witnesses open most of an ordinary node's 85 connections.

@@ -164,8 +164,8 @@ check_mutation token_coverage_is_ignored ProducerSequence \
 run_seeds() {
   mvn -B -q -Dquick -pl simulation -am test -Dtest=OverlayTest -Dsurefire.failIfNoSpecifiedTests=false
 }
-check_mutation overlay_accepts_superseded_origin Overlay \
-  'Entry origin = cells.findRunningEntry(frame.originStartId());' 'Entry origin = cells.findRunningEntry(frame.targetStartId());'
+check_mutation overlay_keeps_superseded_processes Overlay \
+  '!cells.isCurrent(view)' 'cells.getCellCount() == 0'
 check_mutation overlay_accepts_other_history Overlay \
   'bundle.historyId() != links.getHistoryId()' 'false'
 check_mutation overlay_does_not_reroute Overlay \
