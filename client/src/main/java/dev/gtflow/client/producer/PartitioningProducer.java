@@ -305,7 +305,7 @@ public abstract class PartitioningProducer {
     if (sequence != null
         && settings.producerId().isEmpty()
         && getStreams().stream().allMatch(stream -> stream.sender.hasGrant())
-        && probes.values().stream().allMatch(probe -> probe.producerEpoch() == 0)) {
+        && probes.values().stream().anyMatch(probe -> probe.producerEpoch() == 0)) {
       throw ProducerErrors.createFencedError(session.producerId);
     }
     checkProbes(probes);

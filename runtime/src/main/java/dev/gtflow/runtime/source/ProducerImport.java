@@ -1,8 +1,11 @@
 package dev.gtflow.runtime.source;
 
+import dev.gtflow.protocol.admin.AdminErrors;
+import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.ingest.InheritedPositions;
 import dev.gtflow.protocol.ingest.ProducerPosition;
 import dev.gtflow.protocol.ingest.ProducerRequest;
+import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.range.RangeTable;
 import dev.gtflow.protocol.wire.Bytes;
@@ -68,12 +71,18 @@ final class ProducerImport {
 
   private final ProducerTable table;
   private final HashRange range;
+  private final MemoryBudget nodeArchives;
   private final Map<String, MergedEntry> entries = new LinkedHashMap<>();
   private final Map<Integer, List<ParentBucket>> bucketsByIndex = new TreeMap<>();
   private long uptimeMinutes;
 
-  /** Creates an import into the empty {@code table} of the task that owns {@code range}. */
-  ProducerImport(ProducerTable table, HashRange range) {
+  /**
+   * Creates an import into the empty {@code table} of the task that owns {@code range}.
+   *
+   * @param nodeArchives the share that holds the archives of all of the node's tasks
+   */
+  ProducerImport(ProducerTable table, HashRange range, MemoryBudget nodeArchives) {
+    this.nodeArchives = nodeArchives;
     this.table = table;
     this.range = range;
   }
@@ -146,6 +155,20 @@ final class ProducerImport {
           archivedRows.forEach(
               (idHash, merged) -> ProducerArchive.writeRow(rows, idHash, merged.toRow()));
           table.getArchive().setBucket(index, rows.toBytes());
+          checkMemory();
         });
+  }
+
+  /**
+   * Each child copies its parent's whole archive, and the old tasks keep theirs until the switch.
+   */
+  private void checkMemory() {
+    long limitBytes = 2 * nodeArchives.getLimitBytes();
+    if (nodeArchives.getUsedBytes() > limitBytes) {
+      throw new RequestException(
+          AdminErrors.INVALID_REQUEST,
+          "the new task does not fit: the node's archives of producer ids would exceed %d bytes; use fewer partitions for each node, or a larger heap"
+              .formatted(limitBytes));
+    }
   }
 }

@@ -22,13 +22,15 @@ import java.util.Map;
 final class SourceImports implements TaskComponent {
   private final TaskContext context;
   private final SourceSettings settings;
+  private final MemoryBudget nodeArchives;
   private final MemoryBudget memory;
   private final List<ParentSection> sections = new ArrayList<>();
 
-  SourceImports(TaskContext context, SourceSettings settings, MemoryBudget memory) {
+  SourceImports(TaskContext context, SourceSettings settings, MemoryBudget nodeArchives) {
     this.context = context;
     this.settings = settings;
-    this.memory = memory;
+    this.nodeArchives = nodeArchives;
+    memory = nodeArchives.createShare();
     // Until the repartitioning commits, the job's own plan and endpoints are the old ones.
     JobDefinition definition = JobDefinitions.decodeDefinition(context.getJob());
     JobEndpoints oldEndpoints = JobEndpoints.describe(definition);
@@ -65,13 +67,16 @@ final class SourceImports implements TaskComponent {
       }
     }
     String sectionName = SourceReceiver.getSectionName(source.name());
-    ProducerTable table = createTable(task, context.getGroup().partitionCount());
+    ProducerTable table = createTable(task, context.getGroup().partitionCount(), memory);
     context.addParticipant(sectionName, table);
-    ProducerImport merge = new ProducerImport(table, range);
+    ProducerImport merge = new ProducerImport(table, range, nodeArchives);
     Map<TaskId, ProducerTable> unmergedTables = new HashMap<>();
     parents.forEach(
         (parent, ranges) -> {
-          unmergedTables.put(parent, createTable(parent, ranges.entries().size()));
+          // A parent's table lasts only until the merge, so it is not counted.
+          unmergedTables.put(
+              parent,
+              createTable(parent, ranges.entries().size(), new MemoryBudget(Long.MAX_VALUE)));
           sections.add(
               new ParentSection(
                   parent,
@@ -88,10 +93,10 @@ final class SourceImports implements TaskComponent {
         });
   }
 
-  private ProducerTable createTable(TaskId task, int partitionCount) {
+  private ProducerTable createTable(TaskId task, int partitionCount, MemoryBudget archiveMemory) {
     return new ProducerTable(
         settings.maxProducerCount(),
-        memory,
+        archiveMemory,
         context::getFeatureLevel,
         PositionConverter.createForPartition(task, partitionCount),
         entry -> {});

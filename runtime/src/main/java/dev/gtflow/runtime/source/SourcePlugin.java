@@ -157,7 +157,7 @@ public final class SourcePlugin implements TaskPlugin {
 
   @Override
   public void installImport(TaskContext context) {
-    context.addComponent(new SourceImports(context, settings, archiveMemory.createShare()));
+    context.addComponent(new SourceImports(context, settings, archiveMemory));
   }
 
   private void scheduleCheckpoint(TaskContext context, long delayNanos) {
