@@ -9,3 +9,5 @@
 **Fix.** The listing omits a reservation of an earlier generation unless a current task lists the id too.
 
 **Test.** `RepartitionTest.omitsAnHttpIdOfWhichOnlyAFrozenReservationRemains`.
+
+[Sequence numbers for each producer](producer-sequences.md) have since replaced this mechanism, and some of these tests.

@@ -22,3 +22,5 @@ in the deleted prefix can hide as many truncated records. Nothing stored disting
 
 **Test.** `KafkaRestoreTest.rewindDoesNotCountBackOverAGap` and `rewindDoesNotTakeATruncatedRecordForAnExpiredOne`.
 `rewindRepeatsNoRecordAfterATruncationThatThePreviousReleaseAccepted` is marked as a known issue.
+
+[Sequence numbers for each producer](producer-sequences.md) have since replaced this mechanism, and some of these tests.

@@ -32,3 +32,5 @@ until `cluster finalize`, and must carry offsets through a repartitioning. A mis
 
 **Test.** `KafkaRestoreTest.rewindFindsTheCutAmongExpiredRecords`, `rewindFindsTheCutAfterCompactedRecords` and `skipUnverifiedSendsNoRecordTwice`;
 `skipDeletedSendsEveryRemainingRecordThatTheJobLacks` is marked as a known issue.
+
+[Sequence numbers for each producer](producer-sequences.md) have since replaced this mechanism, and some of these tests.

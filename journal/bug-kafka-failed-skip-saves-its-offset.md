@@ -12,3 +12,5 @@ which `CutFinder` takes for an uncounted truncation.
 **Cost.** A run with `--skip-unverified` after that failure still needs `--skip-deleted`.
 
 **Test.** `KafkaRestoreTest.rewindDoesNotCountBackOverAGap`.
+
+[Sequence numbers for each producer](producer-sequences.md) have since replaced this mechanism, and some of these tests.

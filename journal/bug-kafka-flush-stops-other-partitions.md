@@ -12,3 +12,5 @@ then pauses the partition too.
 
 **Test.** `KafkaLivenessTest.checkOfAReplayWaitsForNoAcknowledgment`, `skipOfDeletedRecordsWaitsForNoAcknowledgment` and
 `truncationDuringAReplayWaitsForNoAcknowledgment`.
+
+[Sequence numbers for each producer](producer-sequences.md) have since replaced this mechanism, and some of these tests.

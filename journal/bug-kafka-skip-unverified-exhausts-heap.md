@@ -9,3 +9,5 @@
 **Fix.** A separate scan keeps only the records to omit.
 
 **Test.** `KafkaRestoreTest.scanKeepsOnlyTheRecordsThatTheJobMayHave`.
+
+[Sequence numbers for each producer](producer-sequences.md) have since replaced this mechanism, and some of these tests.

@@ -10,3 +10,5 @@
 replicas, since a former leader's would end the scan before records that the job has.
 
 **Test.** `KafkaRestoreTest.skipUnverifiedDoesNotWaitForAnOpenTransaction`.
+
+[Sequence numbers for each producer](producer-sequences.md) have since replaced this mechanism, and some of these tests.

@@ -8,3 +8,5 @@
   which case no replay across them can match anyway. Putting the stored entries into the bookmark was rejected: they can exceed its size limit. A
   sequence that an earlier release has reordered is not repaired, so take a new backup.
 - **Test.** `KafkaRestoreTest.restartKeepsUnkeyedRecordsInTheOrderOfAReplay`.
+
+[Sequence numbers for each producer](producer-sequences.md) have since replaced this mechanism, and some of these tests.

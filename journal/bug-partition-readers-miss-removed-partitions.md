@@ -12,3 +12,5 @@ removed partitions, modulo each smaller count. Applying that rule to all readers
 the cursor records the generation in which its reader began, in a format 4 that only such cursors use.
 
 **Test.** `ReaderProtocolTest.readersOfSinglePartitionsGetEachRecordOnceAcrossRepartitionings`.
+
+Readers now follow hash ranges instead of numbers, with other tests; see [range-map.md](range-map.md).

@@ -34,6 +34,9 @@ later would have needed no hook in the import, but a second protocol to tell whe
 task: as a closed anonymous id, a full table could delete it before it returned. Probes add the highest inherited epoch to their rising
 numbers, since a new task's own start low, and a dead predecessor's claim could tie with its successor's.
 
+Each child copies its parent's whole archive of idle ids, so an import is refused if those copies exceed the node's buffer budget. A repartitioning used
+to be the remedy for a full archive, because it left the old one behind; now that takes a new source.
+
 ## Positions of format level 3
 
 They equal no *s*, so they stay as they are (`InheritedPositions.Counted`), and pass to every task that overlaps their partition. We planned to drop
@@ -43,6 +46,8 @@ records, and their positions stay for as long as the id. Their number is fixed a
 
 A job that was repartitioned before the upgrade still has its retired tasks probed, until its next repartitioning imports all their tables
 (`JobDefinition.firstProducerGroupId`).
+
+`CountedPositionTest` continues from disks that revision 9acb93c8 wrote: two generations with gaps, an archived id, and two interrupted HTTP requests.
 
 ## The HTTP relay
 
@@ -62,6 +67,9 @@ A record's number is its offset, plus a shift after an accepted truncation (`Off
 position carries the record's leader epoch instead, by which a restart detects a truncation of records that only the job remembers. A new shift is in
 the job's bookmark before any record uses it. This deleted `CutFinder`, `UnverifiedRecords` and the writing of intents, and fixed the known issue about a
 backup's cut. `CountedConversion` resolves an old position once, from its intents or else by reading the records again.
+
+We killed revision 9acb93c8's connectors and cluster in the middle of a send, with and without keys, and continued with this code: once with the intents and once
+with the state topic deleted. All four jobs had each of their 400 records once. `CountedConversionTest` keeps two of those positions.
 
 Two things got worse. An idle range stays behind, so if Kafka deletes records that were sent but whose position was not saved, the connector often cannot prove that the job has them, and asks
 for `--skip-deleted`. And an old backup whose last records Kafka has deleted now needs `--skip-unverified`, where `CutFinder` could often count back.

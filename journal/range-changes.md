@@ -56,4 +56,16 @@ Producers, the HTTP relay and the Kafka source follow steps 4 and 5, and today's
 5. Producers must rerun their handshake when the map's version changes, not only the generation, and only for the changed ranges, so that other keys do not wait. A relay
    restarts at a change; it should reroute its queues instead.
 6. Readers follow the graph of parents, and a cursor keeps only its frontier. Bookmarks live in partition 0 of a source's first generation, and must move before that task can end.
-7. The policy.
+7. One service for sealed logs, in place of retired tasks (below).
+8. The policy.
+
+## Retired tasks
+
+A retired task no longer has producers' positions. It still serves its sinks, owns the state logs whose runs its children share (`RetiredRunTrimmer`),
+and keeps a source's bookmarks and sample records. The last two can move with `TaskPlugin.installImport`, as the positions did.
+
+| Option for the logs | Assessment |
+|---|---|
+| Run retired tasks on one shared loop | Saves threads, but not metadata, epochs or route entries, which are what reach the limit |
+| Copy old records into the child's log | The pause or the disk traffic grows with the retained history |
+| One task for each job owns the sealed logs | Preferred. A `LogId` names its task, and the controller fences and deletes logs by that task's epoch, so this needs a metadata command that changes a log's owner. The sink's tail must first be rolled from the checkpoints into blocks |

@@ -220,6 +220,40 @@ class ProducerProtocolTest {
         .containsExactly(new RangeSequence(HashRange.FULL, 300));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checkpointInsideABatchKeepsExactlyTheProcessedRecords(boolean isProducerKilled) {
+    cluster.repartitionJob(1);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    CopyJobCluster.Client client = cluster.startClient();
+    AsyncProducer producer = client.createProducer("keyed", GATEWAY);
+    cluster.await(producer.whenOpen());
+    List<String> lines = createLines(0, 20_000);
+
+    appendLines(producer, lines);
+    // A sink takes only a part of a batch before its blocks are durable.
+    awaitCheckpoints(3);
+    if (isProducerKilled) {
+      client.process().kill();
+      cluster.repartitionJob(2);
+      producer = cluster.openProducer(GATEWAY);
+      assertThat(producer.getLowestStoredSequence())
+          .as("inside the first batch")
+          .isBetween(1L, 19_000L);
+      appendLines(producer, lines);
+    } else {
+      // Later checkpoints fall inside a batch whose first records are repeats.
+      for (int round = 0; round < 4; round++) {
+        cluster.restartNode(cluster.getOwner(0));
+        awaitCheckpoints(3);
+      }
+    }
+
+    cluster.await(producer.flush());
+
+    cluster.verifyOutput(lines);
+  }
+
   @Test
   void idleRangesGetNoBatch() {
     AsyncProducer producer = cluster.openProducer(GATEWAY);
@@ -441,6 +475,13 @@ class ProducerProtocolTest {
 
     assertThat(cluster.awaitErrorCode(producer.flush()))
         .isEqualTo(ProducerErrors.UNVERIFIABLE_REPEAT);
+  }
+
+  private void awaitCheckpoints(int count) {
+    long expectedCount = cluster.sumMetric("gtflow_checkpoints_total") + count;
+    cluster.simulator.runUntil(
+        () -> cluster.sumMetric("gtflow_checkpoints_total") >= expectedCount,
+        CopyJobCluster.TIMEOUT);
   }
 
   private static void appendNumberedLines(AsyncProducer producer, IntStream indexes) {

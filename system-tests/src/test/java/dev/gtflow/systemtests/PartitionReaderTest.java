@@ -1,0 +1,73 @@
+package dev.gtflow.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.cli.local.ClusterLayout;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs one {@code read --partitions} for each partition across two repartitionings. */
+class PartitionReaderTest {
+  private final List<String> records = new ArrayList<>();
+
+  @Test
+  void readersFollowTheirKeysOrStopWithACursorForNewReaders(@TempDir Path directory)
+      throws Exception {
+    InstalledProduct product = new InstalledProduct(directory);
+    try {
+      product.runCommand(
+          "cluster start --data-dir data --nodes 1 --base-port "
+              + ClusterLayout.withFreePorts(1, 1).basePort());
+      product.runCommand(
+          "deploy --name words --partitions 2 gtflow/examples/word-count/target/word-count.jar");
+      sendWords(product, 0);
+      for (int number = 0; number < 2; number++) {
+        assertThat(readPartition(product, number, "old").exitCode()).isZero();
+      }
+      product.runCommand("job repartition words --partitions 4");
+      sendWords(product, 100);
+      product.runCommand("job repartition words --partitions 3");
+      sendWords(product, 200);
+
+      String cursor = "";
+      for (int number = 0; number < 2; number++) {
+        InstalledProduct.Result result = readPartition(product, number, "old");
+        assertThat(result.exitCode()).isOne();
+        assertThat(result.errors()).contains("partition 1 has other keys too");
+        cursor = result.errors().strip().replaceAll("(?s).* ", "");
+      }
+      assertThat(records).hasSize(200);
+      for (int number = 0; number < 3; number++) {
+        Files.writeString(product.resolvePath("new" + number), cursor);
+        assertThat(readPartition(product, number, "new").exitCode()).isZero();
+      }
+
+      assertThat(records).hasSize(300).doesNotHaveDuplicates();
+    } finally {
+      product.runCommand("cluster stop --data-dir data");
+    }
+  }
+
+  private InstalledProduct.Result readPartition(
+      InstalledProduct product, int number, String cursorPrefix) throws Exception {
+    InstalledProduct.Result result =
+        product.tryCommand(
+            "read words counts --partitions %d --cursor %s%d"
+                .formatted(number, cursorPrefix, number));
+    records.addAll(result.output().lines().toList());
+    return result;
+  }
+
+  private static void sendWords(InstalledProduct product, int firstIndex) throws Exception {
+    Files.write(
+        product.resolvePath("input"),
+        IntStream.range(firstIndex, firstIndex + 100).mapToObj(index -> "w" + index).toList());
+    product.runCommand("send words lines input");
+    product.runCommand("flush words");
+  }
+}
