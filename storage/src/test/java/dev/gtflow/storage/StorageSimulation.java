@@ -32,7 +32,11 @@ import java.util.stream.LongStream;
  * majority must restore every released entry and continue, and do so again after a repair.
  */
 public final class StorageSimulation {
-  private static final int[] SERVER_COUNTS = {3, 3, 3, 3, 4, 5, 5, 5, 7, 9};
+  /** With {@code -Dgtflow.wideStripes=true}, takeovers skip stragglers and prefetch entries. */
+  private static final int[] SERVER_COUNTS =
+      Boolean.getBoolean("gtflow.wideStripes")
+          ? new int[] {64, 70, 88}
+          : new int[] {3, 3, 3, 3, 4, 5, 5, 5, 7, 9};
 
   private final TestCluster cluster;
   private final Simulator simulator;
