@@ -27,6 +27,10 @@ record ClusterShape(
     SinkSettings sink,
     boolean hasHotStandbys,
     Topology topology) {
+  /** With the smallest pages, the top indexes alone would exceed the limit of a large state. */
+  private static final RunSettings SMALL_RUNS =
+      new RunSettings(256, 4 << 10, 8 << 10, 64 << 10, 3, 128 << 10);
+
   /** Creates a shape with the default topology. */
   ClusterShape(
       int machineCount,
@@ -158,6 +162,9 @@ record ClusterShape(
   ClusterShape withCapacity(int rateFactor, long stateMemoryBytes) {
     // A generated job has more channels, which divide the buffers, and ends with a burst of input.
     int factor = rateFactor * rateFactor;
+    CheckpointLimits limits = tasks.checkpointLimits();
+    RunSettings runs =
+        rateFactor > 1 && limits.runs().equals(RunSettings.TINY) ? SMALL_RUNS : limits.runs();
     TaskSettings newTasks =
         new TaskSettings(
             tasks.sourceCheckpointInterval(),
@@ -166,7 +173,7 @@ record ClusterShape(
             Math.max(tasks.creditBudgetBytes(), factor * (4L << 10)),
             Math.max(tasks.reservedCreditBytes(), factor * 256),
             tasks.wakeUpBytes(),
-            tasks.checkpointLimits(),
+            new CheckpointLimits(limits.maxEntryBytes(), limits.minDeltaBytes(), runs),
             stateMemoryBytes);
     return new ClusterShape(
         machineCount,

@@ -14,6 +14,8 @@ enum Feature {
   DISK_READ_LATENCY,
   BACKUP_RESTORE,
   KEY_LOAD("runtime.state.KeyCache#loadHead"),
+  KEY_EVICTION("runtime.state.KeyEvictor#evictKeys"),
+  RUN_COMPACTION("runtime.run.compaction.Compaction#finishRun"),
   BLOCKING_READ("runtime.task.RunPort#await"),
   COLLECTION_FLUSH("runtime.collection.LargeCollection#flushEntries"),
   TIMER_INDEX_READ("runtime.state.TimerIndex#consumeEntries"),
@@ -24,6 +26,7 @@ enum Feature {
   PAGE_REBUILD("storage.log.StripedRangeReader#rebuildPart"),
   STATE_IMPORT("runtime.restore.StateImport#importPartition"),
   STATE_MIGRATION("runtime.chain.StateMigration#convertState"),
+  RELAYED_FRAME("protocol.overlay.Overlay#forwardFrame"),
   RELAY_TIMEOUT("protocol.overlay.Overlay#handleTimeout"),
   RELAY_DETOUR("protocol.overlay.RelaySelector#findDetour"),
   PRODUCER_IMPORT("runtime.source.ProducerImport$MergedRow#toRow"),
@@ -48,6 +51,9 @@ enum Feature {
           Set.of(BLOCKING_READ, STATE_IMPORT, DEAD_LETTER),
           Set.of(RUN_SHARING, TIMER_INDEX_READ, PAGE_REBUILD),
           Set.of(BLOCKING_READ, BACKUP_RESTORE),
+          Set.of(RELAYED_FRAME, KEY_EVICTION, RUN_COMPACTION, BLOCKING_READ, PRODUCER_IMPORT),
+          Set.of(RELAYED_FRAME, RUN_SHARING, PRODUCER_IMPORT, BACKUP_RESTORE),
+          Set.of(WIDE_STRIPE, RELAYED_FRAME, BLOCKING_READ),
           Set.of(BROADCAST_TABLE, STATE_MIGRATION));
 
   /** A method of any signature. */

@@ -29,6 +29,13 @@ record RunPlan(
           Topology.CELLS,
           Topology.GRID);
 
+  private static final List<Long> SMALL_STATE_LIMITS =
+      List.of(384L << 10, 512L << 10, 1L << 20, 1L << 30);
+
+  /** Each task with megabytes of runs keeps their top indexes and 128 KiB of pages in memory. */
+  private static final List<Long> LARGE_STATE_LIMITS =
+      List.of(1536L << 10, 2L << 20, 4L << 20, 1L << 30);
+
   /** Above the 9 machines of the other runs, so that a stripe has many data shards. */
   static final int MIN_WIDE_MACHINE_COUNT = 13;
 
@@ -62,7 +69,8 @@ record RunPlan(
         new KeyDistribution(
             jobKind == JobKind.CHANNEL_TYPES ? 0 : choose(random, List.of(5, 5, 90, 1500)));
     if (jobKind != JobKind.CHANNEL_TYPES) {
-      long stateMemoryBytes = choose(random, List.of(512L << 10, 1L << 20, 4L << 20, 1L << 30));
+      long stateMemoryBytes =
+          choose(random, keys.getRateFactor() > 1 ? LARGE_STATE_LIMITS : SMALL_STATE_LIMITS);
       shape = shape.withCapacity(keys.getRateFactor(), stateMemoryBytes);
     }
     Duration maxReadDelay = Duration.ofNanos(choose(random, List.of(0, 0, 200_000, 2_000_000)));
