@@ -35,7 +35,7 @@ dead letters 64, idle timers 10, broadcast tables 37, a restored backup 43. Each
 
 The stored fixtures have one small job, so they say little about the conversion of large state. For one experiment, the simulation's sources were compiled against the jars of `9acb93c8`. They ran 120 generated and
 event-time jobs under crashes, repartitionings and migrations, and saved the disks after a power loss (20 of them shortly after the start of a change) or a backup (40). The new code opened each under further faults, got all
-input again, and passed the audit. That found [a renamed enum](bug-renamed-enum-suspends-jobs.md). The experiment is not in the repository, since both sides need the same frozen jobs; the next release has `simulation.jobs`, so its successor can keep such fixtures.
+input again, and passed the audit. That found [a renamed enum](bug-renamed-enum-suspends-jobs.md), and with the store of runs [a mixed import](bug-upgrade-during-import.md). The experiment is not in the repository, since both sides need the same frozen jobs; the next release has `simulation.jobs`, so its successor can keep such fixtures.
 
 ## Parallel tests
 
