@@ -245,6 +245,8 @@ final class Workload {
   /** Only output gets the time that idle timers take, since no acknowledgment waits for them. */
   private void awaitOutput(Duration timeout, Supplier<Optional<String>> otherObstacle) {
     long deadlineNanos = simulator.nowNanos() + timeout.plus(job.getIdleTimerDelay()).toNanos();
+    // The producers of a restored job start only after the output of its backup.
+    Duration startDelay = httpProducer == null ? job.getIdleTimerDelay() : Duration.ZERO;
     waitUntilClear(
         () ->
             otherObstacle
@@ -254,7 +256,7 @@ final class Workload {
                         inputs.stream()
                             .flatMap(input -> input.findUnacknowledgedInput().stream())
                             .findFirst()),
-        timeout);
+        timeout.plus(startDelay));
     waitUntilClear(
         history::findMissingOutput, Duration.ofNanos(deadlineNanos - simulator.nowNanos()));
   }
