@@ -102,6 +102,10 @@ final class KeyCache {
     return evictionCount;
   }
 
+  boolean isBlind() {
+    return isBlind;
+  }
+
   boolean isComplete() {
     return isComplete;
   }

@@ -47,8 +47,12 @@ final class TimerIndex {
     this.timer = timer;
   }
 
+  /**
+   * Reports no entry until a replay has ended. A shared import still adds entries, which a flush
+   * would delete as consumed, and the replay assumes that no key is loaded.
+   */
   long getFirstDeadline() {
-    return firstDeadline;
+    return cache.isBlind() ? NONE : firstDeadline;
   }
 
   /** Follows the opening of restored runs. */

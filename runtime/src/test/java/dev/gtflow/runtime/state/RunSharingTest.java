@@ -1,0 +1,75 @@
+package dev.gtflow.runtime.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.checkpoint.CheckpointSection;
+import dev.gtflow.runtime.run.compaction.RunSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class RunSharingTest {
+  private static final int KEY_COUNT = 3000;
+
+  private record Task(KeyedStore store, TimerColumn timer) {}
+
+  private final SimulatedRuns runs = new SimulatedRuns(1);
+
+  /** The status of an event-time task asks for its next deadline at any time. */
+  @Test
+  void aQueryOfTheNextDeadlineDuringTheImportLosesNoTimer() {
+    Task parent = createTask(0);
+    parent.store.getLog().finishReplay();
+    for (long index = 0; index < KEY_COUNT; index++) {
+      byte[] key = Codecs.LONG.encode(index);
+      parent.store.selectKey(key, 0, key.length);
+      parent.timer.set(index);
+    }
+    List<Bytes> parentLog = writeSnapshot(parent);
+    Task child = createTask(1);
+    for (Bytes section : parentLog) {
+      child.store.getLog().importSection(section, hash -> true);
+      runs.await(child.store.getLog().awaitCapacity());
+    }
+
+    CompletableFuture<Void> imported = child.store.getLog().finishSharedImport();
+    assertThat(imported).isNotDone();
+    long missCount = child.store.getLog().getMissCount();
+    child.timer.getNextDeadline();
+    // The key of that deadline would be loaded before the tail, which replaces keys unread.
+    assertThat(child.store.getLog().getMissCount()).isEqualTo(missCount);
+    runs.await(imported);
+    child.store.getLog().finishReplay();
+    writeSnapshot(child);
+
+    assertThat(child.store.getLog().getInheritedIndexes()).isNotEmpty();
+    int firedCount = 0;
+    while (child.timer.trySelectDueKey(KEY_COUNT)) {
+      firedCount++;
+    }
+    assertThat(firedCount).isEqualTo(KEY_COUNT);
+  }
+
+  private Task createTask(int groupId) {
+    KeyedStore store = runs.createStore(new StateMemory(1 << 30), RunSettings.TINY, groupId);
+    TimerColumn timer = store.createTimers("timer");
+    store.open();
+    return new Task(store, timer);
+  }
+
+  private List<Bytes> writeSnapshot(Task task) {
+    List<Bytes> sections = new ArrayList<>();
+    task.store.getLog().beginSnapshot();
+    do {
+      CheckpointSection section = task.store.getLog().writeSection();
+      sections.add(Bytes.wrap(Bytes.concatenate(section.parts()).toArray()));
+      section.onDurable().run();
+      runs.runFor(Duration.ofMillis(50));
+    } while (!task.store.getLog().isSnapshotComplete());
+    return sections;
+  }
+}
