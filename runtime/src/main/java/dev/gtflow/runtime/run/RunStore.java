@@ -67,6 +67,7 @@ public final class RunStore {
             services.pageCache(),
             this::awaitRead,
             expiryTimes,
+            context.settings().pageBytes(),
             context.settings().chunkBytes());
     reader.setReferences(openReferences(manifest, range));
     policy =

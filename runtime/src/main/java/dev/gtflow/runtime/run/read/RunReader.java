@@ -15,6 +15,9 @@ public final class RunReader {
   /** Bounds the memory of a batch, and is several times the depth that saturates a disk. */
   private static final int MAX_PARALLEL_PAGE_COUNT = 128;
 
+  /** Consecutive calls for one key read the same pages of each of its runs. */
+  private static final int RECENT_PAGE_COUNT = 256;
+
   /** What one run says about an entry. */
   private enum Probe {
     UNMENTIONED,
@@ -34,19 +37,20 @@ public final class RunReader {
   private long version;
   private long lookupCount;
 
-  /** A scan reads {@code blockBytes} at a time, and as many bytes of single pages are retained. */
+  /** A scan reads {@code blockBytes} at a time. {@code pageBytes} is the usual size of a page. */
   public RunReader(
       RunFetcher fetcher,
       PageCache cache,
       ReadWaiter waiter,
       ExpiryTimes expiryTimes,
+      int pageBytes,
       int blockBytes) {
     this.fetcher = fetcher;
     this.cache = cache;
     this.waiter = waiter;
     this.expiryTimes = expiryTimes;
     this.blockBytes = blockBytes;
-    source = new RandomPageSource(fetcher, cache, blockBytes);
+    source = new RandomPageSource(fetcher, cache, (long) RECENT_PAGE_COUNT * pageBytes);
   }
 
   /** Returns the references, newest first. */
