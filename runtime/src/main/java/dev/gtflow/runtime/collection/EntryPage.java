@@ -26,6 +26,8 @@ final class EntryPage {
   /** As the result of an {@link Editor}, drops the entry. */
   static final int DROP = -1;
 
+  private static final int NO_ENTRY = Integer.MAX_VALUE;
+
   /** The page, its array's header and its reference in a list. */
   private static final long OVERHEAD_BYTES = 72;
 
@@ -37,7 +39,9 @@ final class EntryPage {
   private byte[] bytes;
   private int end;
   private int presentCount;
-  private boolean hasUnloggedEntries;
+
+  /** No unlogged entry precedes this one. It is {@link #NO_ENTRY} if there is none. */
+  private int firstUnloggedEntry = NO_ENTRY;
 
   /** A search among pages needs only this, and so does not load their arrays. */
   private long firstPosition;
@@ -66,7 +70,7 @@ final class EntryPage {
   }
 
   boolean hasUnloggedEntries() {
-    return hasUnloggedEntries;
+    return firstUnloggedEntry != NO_ENTRY;
   }
 
   long getFirstPosition() {
@@ -87,6 +91,11 @@ final class EntryPage {
 
   int skipEntry(int entry) {
     return skipItem(bytes, skipItem(bytes, entry + 1));
+  }
+
+  /** Loads both ends of the entries into the processor's cache. */
+  long loadEnds() {
+    return bytes[0] + bytes[Math.min(end, bytes.length - 1)];
   }
 
   boolean startsAfter(Text subkey, long position) {
@@ -122,7 +131,9 @@ final class EntryPage {
     moveTail(found < 0 ? entry : skipEntry(entry), entry + computeEntrySize(subkey, value));
     bytes[entry] = (byte) flags;
     setItem(bytes, setItem(bytes, entry + 1, subkey), value);
-    hasUnloggedEntries |= (flags & UNLOGGED) != 0;
+    if ((flags & UNLOGGED) != 0 || hasUnloggedEntries()) {
+      firstUnloggedEntry = Math.min(firstUnloggedEntry, entry);
+    }
     firstPosition = entry == 0 ? position : firstPosition;
     lastPositionBound = Math.max(lastPositionBound, position);
   }
@@ -133,7 +144,7 @@ final class EntryPage {
     System.arraycopy(bytes, fromEntry, copy.bytes, 0, toEntry - fromEntry);
     copy.end = toEntry - fromEntry;
     copy.presentCount = countPresentEntries(fromEntry, toEntry);
-    copy.hasUnloggedEntries = hasUnloggedEntries;
+    copy.firstUnloggedEntry = hasUnloggedEntries() ? 0 : NO_ENTRY;
     copy.lastPositionBound = lastPositionBound;
     copy.finishRemoval();
     return copy;
@@ -142,13 +153,19 @@ final class EntryPage {
   void removeEntries(int fromEntry, int toEntry) {
     presentCount -= countPresentEntries(fromEntry, toEntry);
     moveTail(toEntry, fromEntry);
+    if (hasUnloggedEntries()) {
+      firstUnloggedEntry = Math.min(firstUnloggedEntry, fromEntry);
+    }
     finishRemoval();
   }
 
-  /** Passes every entry to {@code editor}, which must clear {@link #UNLOGGED}. */
-  void editEntries(Editor editor) {
-    int keptEnd = 0;
-    for (int entry = 0; entry < end; ) {
+  /**
+   * Passes all entries, or at least the unlogged ones, to {@code editor}, which must clear that
+   * flag.
+   */
+  void editEntries(boolean includesLogged, Editor editor) {
+    int keptEnd = includesLogged ? 0 : firstUnloggedEntry;
+    for (int entry = keptEnd; entry < end; ) {
       int length = skipEntry(entry) - entry;
       int flags = editor.editEntry(bytes[entry], getSubkey(entry), getValue(entry));
       if (flags == DROP) {
@@ -162,7 +179,7 @@ final class EntryPage {
       }
       entry += length;
     }
-    hasUnloggedEntries = false;
+    firstUnloggedEntry = NO_ENTRY;
     if (keptEnd < end) {
       end = keptEnd;
       finishRemoval();

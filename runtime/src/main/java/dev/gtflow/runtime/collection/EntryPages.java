@@ -56,6 +56,20 @@ final class EntryPages {
     return Subkeys.getPosition(page.getSubkey(entry));
   }
 
+  /** See {@link LargeCollection#prefetch}. Appends use the last page, and expiry the first. */
+  long prefetch(int depth) {
+    if (depth == 0 || pageCount == 0) {
+      return heapBytes + maxUnloggedPosition;
+    }
+    EntryPage first = pages[0];
+    EntryPage last = pages[pageCount - 1];
+    return switch (depth) {
+      case 1 -> first == null || last == null ? 0 : 1;
+      case 2 -> (long) first.getEnd() + last.getEnd();
+      default -> first.loadEnds() + last.loadEnds();
+    };
+  }
+
   @Nullable View findEntry(Text subkey, long position) {
     if (pageCount == 0 || position > maxPosition || position < minPosition) {
       return null;
@@ -165,7 +179,7 @@ final class EntryPages {
     for (; index < pageCount && pages[index].getFirstPosition() <= last; index++) {
       if (includesLogged || pages[index].hasUnloggedEntries()) {
         addToTotals(pages[index], -1);
-        pages[index].editEntries(editor);
+        pages[index].editEntries(includesLogged, editor);
         addToTotals(pages[index], 1);
       }
     }

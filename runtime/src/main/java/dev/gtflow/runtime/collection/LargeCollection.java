@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class LargeCollection {
+  /** The length of the chain of references from this object to its entries. */
+  public static final int PREFETCH_DEPTH = 5;
+
   /** This object, its {@link EntryPages}, and the headers of their arrays. */
   private static final int OVERHEAD_BYTES = 192;
 
@@ -86,6 +89,16 @@ public final class LargeCollection {
         + pages.getHeapBytes()
         + (long) Long.BYTES * unflushedRanges.length
         + (readAhead == null ? 0 : readAhead.getHeapBytes());
+  }
+
+  /**
+   * Loads the objects at {@code depth} into the processor's cache, and returns an arbitrary sum. A
+   * caller takes each step for many collections, so that their cache misses overlap.
+   */
+  public long prefetch(int depth) {
+    return depth == 0
+        ? size + maxStoredPosition
+        : pages.prefetch(depth - 1) + unloggedRanges.length + unflushedRanges.length;
   }
 
   /** Returns false if the collection is certainly empty. It reads nothing. */

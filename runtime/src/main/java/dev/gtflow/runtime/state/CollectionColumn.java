@@ -26,6 +26,7 @@ final class CollectionColumn extends UpdatedColumn {
   private final SlotArray<LargeCollection> cells = new SlotArray<>();
   private final byte[] indexBuffer = new byte[Long.BYTES];
   private final Consumer<Runnable> undoLog;
+  private int changeCount;
 
   /** The stored entries of the selected key. */
   private final StoredEntries stored;
@@ -213,6 +214,26 @@ final class CollectionColumn extends UpdatedColumn {
     }
   }
 
+  /** Prefetches only if a good share of the previous batch has changed this column. */
+  @Override
+  long prefetchCells(int[] slots, int slotCount) {
+    boolean isUsed = changeCount > slotCount / 4;
+    changeCount = 0;
+    return isUsed ? prefetchChanges(slots, slotCount) : 0;
+  }
+
+  @Override
+  long prefetchChanges(int[] slots, int slotCount) {
+    long bits = 0;
+    for (int depth = 0; depth < LargeCollection.PREFETCH_DEPTH; depth++) {
+      for (int index = 0; index < slotCount; index++) {
+        LargeCollection cell = cells.get(slots[index]);
+        bits += cell == null ? 0 : cell.prefetch(depth);
+      }
+    }
+    return bits;
+  }
+
   /** An empty collection may still have range deletions. */
   @Override
   boolean hasContent(int slot) {
@@ -276,6 +297,7 @@ final class CollectionColumn extends UpdatedColumn {
 
   private void finishChange(LargeCollection cell, long previousBytes) {
     store.account.addBytes(cell.getHeapBytes() - previousBytes);
+    changeCount++;
     if (store.getReader().isReading()) {
       activate();
     } else {

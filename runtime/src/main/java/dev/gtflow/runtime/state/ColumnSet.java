@@ -124,6 +124,15 @@ final class ColumnSet {
     }
   }
 
+  /** See {@link UpdatedColumn#prefetchChanges}. */
+  long prefetchChanges(int[] slots, int slotCount) {
+    long bits = 0;
+    for (UpdatedColumn column : cellColumns) {
+      bits += column.prefetchChanges(slots, slotCount);
+    }
+    return bits;
+  }
+
   boolean hasCellChanges(int slot) {
     for (UpdatedColumn column : cellColumns) {
       if (column.hasChanges(slot)) {

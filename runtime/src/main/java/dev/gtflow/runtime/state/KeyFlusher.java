@@ -137,7 +137,7 @@ final class KeyFlusher {
           table.loadLongKey(
               prefetchedSlots[index], table.rows[table.getRowOffset(prefetchedSlots[index]) + 1]);
     }
-    loadedBits = bits;
+    loadedBits = bits + columns.prefetchChanges(prefetchedSlots, count);
   }
 
   private static long packEntry(int hash, int slot) {

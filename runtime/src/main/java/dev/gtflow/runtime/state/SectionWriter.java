@@ -48,6 +48,7 @@ final class SectionWriter {
   /** The slots that have had a full update since the last flush. */
   private SlotSet loggedSlots = new SlotSet();
 
+  private final int[] batchSlots = new int[PREFETCH_ROW_COUNT];
   private Encoder encoder = new Encoder();
 
   @SuppressWarnings("UnusedVariable") // Keeps the prefetching loads from removal.
@@ -120,10 +121,15 @@ final class SectionWriter {
     encoder.writeUnsigned(writerId);
     NAMES_CODEC.write(encoder, columns.getNames());
     writeRowDeltas();
-    for (int slot = updatedSlots.nextSetBit(0);
-        slot >= 0;
-        slot = updatedSlots.nextSetBit(slot + 1)) {
-      writeKey(slot);
+    for (int slot = updatedSlots.nextSetBit(0); slot >= 0; ) {
+      int count = 0;
+      for (; slot >= 0 && count < batchSlots.length; slot = updatedSlots.nextSetBit(slot + 1)) {
+        batchSlots[count++] = slot;
+      }
+      loadedBits = columns.prefetchChanges(batchSlots, count);
+      for (int index = 0; index < count; index++) {
+        writeKey(batchSlots[index]);
+      }
     }
     selectedSlots.clear();
     updatedSlots.clear();

@@ -23,6 +23,11 @@ abstract class UpdatedColumn implements Column {
     return 0;
   }
 
+  /** Like {@link #prefetchCells}, for slots that are about to be written. */
+  long prefetchChanges(int[] slots, int slotCount) {
+    return 0;
+  }
+
   /** Returns the entry count of a list or map column, over all keys. Any thread may call this. */
   final long getTotalSize() {
     return totalSize.get();
