@@ -15,7 +15,7 @@ keys freed no memory. [docs/state.md](../docs/state.md) describes the result; th
 | When is the tail applied? | At the end of the log, so a standby holds only bytes | At once: only the last manifest's runs exist, and a standby would keep every key that it ever saw |
 | Which changes does a manifest cover? | Flags on sections: one starts a flush, a later one ends it | Flush numbers: a lost flush's number is used again by the next owner |
 | Large maps, lists and ordered maps | One class of sorted pages above the stored entries, in a second column. Small ones keep their packed arrays, so a hit runs the earlier code | A stored part for both hash buckets and list chunks: three mechanisms, and no range deletion |
-| Map writes | They look the entry up, because `isEmpty` and the deletion of a key need a count. The ordered map writes blindly, and knows only bounds | Blind writes would leave an empty map's head forever |
+| Map writes | A put reads nothing, and the size becomes an upper bound. A removal scans for a first entry only if the map may be empty | Looking each put up for an exact size: 14 million puts into one map did not end in 200 s |
 | Timers | An exact index: a flush deletes a key's old entry and writes its new one | Entries as mere hints: an idle timer would add one for each key and flush, for as long as its timeout |
 | Recency | CLOCK, on the bits that a section already has for the selected slots | A list or a time for each key costs a write for each record |
 | Who evicts? | Stores of at least half the largest one's size; all of them when the excess is urgent | Equal shares: among hundreds of small tasks, every medium one would be above its share |

@@ -57,10 +57,10 @@ public final class LargeCollection {
     }
   }
 
-  /** The entry count of a map or list. An ordered map's is 0, since its writes read nothing. */
+  /** The entry count of a list, or a bound on that of a map. An ordered map's is 0. */
   public long size;
 
-  /** The index of a list's first element. */
+  /** The index of a list's first element, or by how much a map's size may be too high. */
   public long headIndex;
 
   final EntryPages pages = new EntryPages();
@@ -115,6 +115,12 @@ public final class LargeCollection {
     return hasStoredEntries() || unflushedRanges.length > 0;
   }
 
+  /** Returns whether {@link #findValue} would have to read. */
+  public boolean needsRead(Text subkey) {
+    long position = Subkeys.getPosition(subkey);
+    return !isComplete() && mayBeStored(position) && pages.findEntry(subkey, position) == null;
+  }
+
   /** Returns a view that is valid until the next change. What it reads stays in memory. */
   public @Nullable Text findValue(Text subkey, StoredEntries stored) {
     long position = Subkeys.getPosition(subkey);
@@ -154,7 +160,7 @@ public final class LargeCollection {
   /** Like {@link #findValue}, for a reader that will continue with the following entries. */
   public @Nullable Text findValueInOrder(Text subkey, StoredEntries stored) {
     long position = Subkeys.getPosition(subkey);
-    if (isComplete() || !mayBeStored(position) || pages.findEntry(subkey, position) != null) {
+    if (!needsRead(subkey)) {
       return findValue(subkey, stored);
     }
     EntryPages.View entry = readAhead == null ? null : readAhead.findEntry(subkey, position);

@@ -98,14 +98,24 @@ final class CollectionColumn extends UpdatedColumn {
     putEntry(createSubkey(index), element);
   }
 
-  /** Sets or removes an entry of a map, whose size requires a lookup. */
+  /** Sets or removes an entry of a map. A put reads nothing, so it may count an entry twice. */
   void putCountedEntry(Text subkey, @Nullable Text value) {
+    LargeCollection cell = cells.get(store.currentSlot);
+    long maxExcessCount = getHeadIndex();
+    if (value != null && cell != null && cell.needsRead(subkey)) {
+      putEntry(subkey, value);
+      setBounds(maxExcessCount + 1, getSize() + 1);
+      return;
+    }
     boolean wasPresent = findValue(subkey) != null;
     if (wasPresent || value != null) {
       putEntry(subkey, value);
-      if (wasPresent != (value != null)) {
-        setBounds(0, getSize() + (wasPresent ? -1 : 1));
-      }
+    }
+    if (wasPresent != (value != null)) {
+      setBounds(maxExcessCount, getSize() + (wasPresent ? -1 : 1));
+    }
+    if (wasPresent && value == null && getSize() <= maxExcessCount && findFirstEntry() == null) {
+      clear();
     }
   }
 

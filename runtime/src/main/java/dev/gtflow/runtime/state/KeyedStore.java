@@ -267,7 +267,10 @@ public final class KeyedStore {
     }
   }
 
-  /** Returns the entry count of a map state, over all keys. Any thread may call this. */
+  /**
+   * Returns the entry count of a map state, over all keys. It is exact if a get precedes each put
+   * of its key. Any thread may call this.
+   */
   public long getMapSize(String name) {
     return ((MapColumn<?, ?>) columns.getColumn(name)).countEntries();
   }

@@ -232,6 +232,24 @@ class KeyedStoreTest {
   }
 
   @Test
+  void aLargeMapReadsNothingForPutsAndIsDeletedWithItsLastEntry() {
+    States states = new States(1, 1);
+    for (int round = 0; round < 3; round++) {
+      states.selectKey("key");
+      long lookupCount = states.getLookupCount();
+      LongStream.range(0, 2000).forEach(mapKey -> states.map.put(mapKey, "x"));
+      assertThat(states.getLookupCount()).isEqualTo(lookupCount);
+      states.flush();
+    }
+    states.selectKey("key");
+    LongStream.range(0, 2000).forEach(states.map::remove);
+
+    assertThat(states.map.isEmpty()).isTrue();
+    states.flush();
+    assertThat(states.store.getKeyCount()).isZero();
+  }
+
+  @Test
   void smallStateIsLoadedAtOnceAndThenCostsNoLookup() {
     States states = new States(1, 1 << 30);
     setValues(states, 0, 200);

@@ -88,9 +88,13 @@ final class StoreModel {
   private final Map<String, Expected> expectedByKey = new TreeMap<>();
   private long expectedCount;
 
+  /** Only then are the sizes of maps exact. A conversion reads nothing either. */
+  private boolean readsBeforePuts;
+
   StoreModel(Random random, int keyCount) {
     this.random = random;
     this.keyCount = keyCount;
+    readsBeforePuts = random.nextBoolean();
   }
 
   /** Runs one invocation, which may be rolled back, or fires some timers. */
@@ -125,8 +129,9 @@ final class StoreModel {
   /** Compares the totals, and each key with the given probability. */
   void assertMatches(States states, double probability, Runnable afterKey) {
     assertThat(states.count.getTotal()).isEqualTo(expectedCount);
+    long entryCount = expectedByKey.values().stream().mapToLong(each -> each.map.size()).sum();
     assertThat(states.store.getMapSize("map"))
-        .isEqualTo(expectedByKey.values().stream().mapToLong(each -> each.map.size()).sum());
+        .isBetween(entryCount, readsBeforePuts || entryCount == 0 ? entryCount : Long.MAX_VALUE);
     assertThat(states.store.getListSizes())
         .containsEntry(
             "list", expectedByKey.values().stream().mapToLong(each -> each.list.size()).sum());
@@ -142,6 +147,7 @@ final class StoreModel {
 
   /** Takes the expected state from a store, and returns a checksum of it. */
   long readExpectedState(States states) {
+    readsBeforePuts = false;
     CRC32 checksum = new CRC32();
     for (int keyNumber = 0; keyNumber < keyCount; keyNumber++) {
       Expected expected = new Expected();
@@ -282,7 +288,7 @@ final class StoreModel {
     for (int remaining = drawOperationCount(); remaining > 0; remaining--) {
       int number = random.nextInt(80);
       String id = "\0".repeat(number % 11) + (number < 11 ? "" : number);
-      if (random.nextBoolean()) {
+      if (readsBeforePuts || random.nextBoolean()) {
         assertThat(map.get(id)).isEqualTo(expected.get(id));
       }
       if (isPut) {
