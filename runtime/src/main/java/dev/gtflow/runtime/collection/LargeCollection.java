@@ -384,7 +384,12 @@ public final class LargeCollection {
   private Runnable createEntryUndoAction(Text subkey, long position) {
     EntryPages.View previous = pages.findEntry(subkey, position);
     if (previous == null) {
-      return () -> pages.dropEntry(subkey, position);
+      // A load after this put would skip the stored entry.
+      boolean mayHideEntry = needsRead(subkey);
+      return () -> {
+        pages.dropEntry(subkey, position);
+        mirrorsStoredEntries &= !mayHideEntry;
+      };
     }
     Text value = previous.value().copy();
     return () -> pages.putEntry(previous.flags(), subkey, position, value);
