@@ -45,12 +45,18 @@ Three servers with heaps of 512 MiB and the load share three cores of a busy mac
 | Flushes only by the log's size and by memory | 4.1 million; 20 million | **18.4 s**; 0.4 s |
 | Also after 131,072 new keys, and with the filter of evicted keys | 4.1 million; 10 million | 0.9 s; 0.4 s |
 
-The two changes were made together, so their separate gains are unknown.
+The two changes were made together, so their separate gains are unknown. That job takes 12 to 15 µs of CPU for each record, and 8 to 11 bytes of disk for each live byte, which **misses** the target of 6.
+
+| Other workloads on those cores, one run each | Result |
+|---|---|
+| Map entries of 1,000 bytes, twice a heap of 256 MiB, before puts stopped reading | A kill stalls for 0.9 s and a restart of all servers for 5.1 s, but only **3,900 to 7,300 records/s** |
+| The fleet job with 60 million remembered events, at 250,000 events/s, which saturates the cores | A kill stalls for **4.3 to 4.9 s**; 148,000 events for each CPU second |
+| Prefetching the pages of a batch's ordered maps, in a microbenchmark, three runs each | 1,539 to 1,945 ns for each record before, 1,085 to 1,175 ns after |
 
 ## What remains, in order
 
-1. Let a repartitioning inherit its parents' runs instead of copying them. Column ids differ between tasks, and the timer index and shared entries lie under one hash.
-2. A migration copies too. Converting on load needs the schema numbers of runs, which are all 0 so far.
+1. Filters are for keys only, so a `get` of an absent entry of a large map reads a page of every run that has the key.
+2. A migration copies the state. Converting on load needs the schema numbers of runs, which are all 0 so far.
 3. A flush runs on the task's thread, and sorts all dirty keys at once.
 4. Event-time stages with a `RestoreHandler` still visit every key after each restore.
 5. One call that writes more than the memory, or a migration of one such key, cannot wait for its flush to be stored.

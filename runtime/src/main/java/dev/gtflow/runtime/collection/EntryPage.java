@@ -95,7 +95,7 @@ final class EntryPage {
 
   /** Loads both ends of the entries into the processor's cache. */
   long loadEnds() {
-    return bytes[0] + bytes[Math.min(end, bytes.length - 1)];
+    return (long) bytes[0] + bytes[Math.min(end, bytes.length - 1)];
   }
 
   boolean startsAfter(Text subkey, long position) {
