@@ -139,6 +139,8 @@ final class KeyComparison {
     return matchesByChannel.entrySet().stream()
         .filter(matches -> matches.getKey().toStage().equals(stageName))
         .flatMap(matches -> matches.getValue().stream())
+        // Arrivals with one key may come from different records, whose other keys prove nothing.
+        .filter(match -> probeSpelling(stageName, match, match.before.keyText()).isEmpty())
         .flatMap(
             match ->
                 listSpellings(match.before.keyText()).stream()

@@ -424,7 +424,9 @@ class EarlierReleaseJobTest {
     cluster.awaitResult(
         cluster.admin.upgradeJob(
             AdminCluster.JOB,
-            new UpgradeOptions(Map.of("version", "2"), Map.of(), true).withDataLoss()));
+            new UpgradeOptions(Map.of("version", "2"), Map.of(), true)
+                .withDataLoss()
+                .withUnchangedKeys()));
     assertThat(cluster.getJob().toString()).doesNotContain("would reject the job");
   }
 
