@@ -184,8 +184,9 @@ public final class RouteWatcher {
     return getEndpoint(getEndpoints().sinks(), "sink", name, ReadRequest.UNKNOWN_SINK);
   }
 
+  /** Producers' timers call this, so it returns false instead of throwing after a failure. */
   public boolean hasIdleTimers() {
-    return getEndpoints().hasIdleTimers();
+    return failure == null && getEndpoints().hasIdleTimers();
   }
 
   public List<JobEndpoints.SchemaChange> listSchemaChanges(String sinkName) {
