@@ -59,7 +59,7 @@ public record RunContext(
         loop,
         new SplittableRandom(0),
         settings.withInlineBytes(Long.MAX_VALUE),
-        new RunServices(loop, name -> loop, reader, Long.MAX_VALUE),
+        new RunServices(loop, name -> loop, reader, Long.MAX_VALUE, Long.MAX_VALUE),
         logs,
         CompletableFuture::join,
         onChange);

@@ -13,7 +13,12 @@ public record RunServices(
     EventLoop mainLoop, RunFetcher fetcher, PageCache pageCache, CompactionPool compactions) {
 
   public RunServices(Environment environment, RangeReader reader, long pageCacheBytes) {
-    this(environment.getMainLoop(), environment::createLoop, reader, pageCacheBytes);
+    this(
+        environment.getMainLoop(),
+        environment::createLoop,
+        reader,
+        pageCacheBytes,
+        environment.getMemoryBudget().getLimitBytes());
   }
 
   /** {@code reader} is called on {@code mainLoop}. */
@@ -21,11 +26,12 @@ public record RunServices(
       EventLoop mainLoop,
       Function<String, EventLoop> loopFactory,
       RangeReader reader,
-      long pageCacheBytes) {
+      long pageCacheBytes,
+      long bufferBudgetBytes) {
     this(
         mainLoop,
         new RunFetcher(mainLoop, reader),
         new PageCache(pageCacheBytes),
-        new CompactionPool(loopFactory));
+        new CompactionPool(loopFactory, bufferBudgetBytes));
   }
 }

@@ -43,7 +43,10 @@ final class StripedRangeReader implements RangeReader {
   /** The ranges of one call. Thread-safe. */
   private static final class Request {
     final BooleanSupplier isCancelled;
-    final Consumer<List<Bytes>> callback;
+
+    /** Null once it has run, since it retains the results, and a request outlives those. */
+    @Nullable Consumer<List<Bytes>> callback;
+
     final List<Part> parts = new ArrayList<>();
     final int rangeCount;
     int missingCount;
@@ -337,7 +340,9 @@ final class StripedRangeReader implements RangeReader {
       // The request stays reachable until its deadline.
       next.result = Bytes.EMPTY;
     }
-    request.callback.accept(results);
+    Consumer<List<Bytes>> callback = Objects.requireNonNull(request.callback);
+    request.callback = null;
+    callback.accept(results);
   }
 
   private static ReedSolomon createCode(Segment segment) {

@@ -14,17 +14,24 @@ public final class CompactionPool {
   private static final int LOOP_COUNT = 2;
 
   /** More than the loops, because a merge often waits for reads and appends. */
-  private static final int PERMIT_COUNT = 4;
+  private static final int MAX_PERMIT_COUNT = 4;
+
+  /** A merge buffers up to 8 MiB, and all merges may take a third as much as the node's buffers. */
+  private static final long BUDGET_BYTES_PER_PERMIT = 24 << 20;
+
+  private final int permitCount;
 
   private final Function<String, EventLoop> loopFactory;
   private final List<EventLoop> loops = new ArrayList<>();
 
-  /** The first {@link #PERMIT_COUNT} hold the permits. */
+  /** The first {@link #permitCount} hold the permits. */
   private final List<Permit> requests = new ArrayList<>();
 
   private int nextLoopIndex;
 
-  public CompactionPool(Function<String, EventLoop> loopFactory) {
+  public CompactionPool(Function<String, EventLoop> loopFactory, long bufferBudgetBytes) {
+    permitCount =
+        (int) Math.max(1, Math.min(MAX_PERMIT_COUNT, bufferBudgetBytes / BUDGET_BYTES_PER_PERMIT));
     this.loopFactory = loopFactory;
   }
 
@@ -48,16 +55,16 @@ public final class CompactionPool {
   public synchronized Cancellable requestPermit(Runnable onGranted) {
     Permit permit = new Permit(onGranted);
     requests.add(permit);
-    if (requests.size() <= PERMIT_COUNT) {
+    if (requests.size() <= permitCount) {
       onGranted.run();
     }
     return permit;
   }
 
   private synchronized void releasePermit(Permit permit) {
-    boolean wasGranted = requests.indexOf(permit) < PERMIT_COUNT;
-    if (requests.remove(permit) && wasGranted && requests.size() >= PERMIT_COUNT) {
-      requests.get(PERMIT_COUNT - 1).onGranted.run();
+    boolean wasGranted = requests.indexOf(permit) < permitCount;
+    if (requests.remove(permit) && wasGranted && requests.size() >= permitCount) {
+      requests.get(permitCount - 1).onGranted.run();
     }
   }
 
