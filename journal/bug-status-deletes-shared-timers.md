@@ -8,6 +8,7 @@ Without such a stage, the result would have been missing.
 **Cause.** To explain a stall, a task asks whether a timer is due, which consumes entries of the `TimerIndex`. A task that shares its parent's runs copies that index in steps. A query between two steps found
 its end, and the next flush deleted "all consumed entries", including those copied since. The query also loaded keys before the replay of the tail, which assumes that none is loaded.
 
-**Fix.** An index reports no entry until the replay has ended.
+**Fix.** An index reports no entry until the replay has ended. That was not enough: a task with two predecessors could consume entries between their imports, and a batch with forced
+repartitionings failed in its eighth seed. Opening further runs therefore also forgets what was consumed.
 
 **Test.** `RunSharingTest`.

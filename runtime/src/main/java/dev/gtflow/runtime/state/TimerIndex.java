@@ -59,6 +59,8 @@ final class TimerIndex {
   void restoreIndex(StoredKeys stored) {
     boolean hasEntries = stored.runs().sumColumnBytes(stored.ids().getId(columnName)) > 0;
     firstDeadline = hasEntries ? Long.MIN_VALUE : NONE;
+    // A further predecessor's entries may lie among the consumed ones, so none may be deleted.
+    consumedEnd = Bytes.EMPTY;
   }
 
   /** Loads the keys of the earliest entries. */

@@ -10,7 +10,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RunSharingTest {
   private static final int KEY_COUNT = 3000;
@@ -20,29 +21,24 @@ class RunSharingTest {
   private final SimulatedRuns runs = new SimulatedRuns(1);
 
   /** The status of an event-time task asks for its next deadline at any time. */
-  @Test
-  void aQueryOfTheNextDeadlineDuringTheImportLosesNoTimer() {
-    Task parent = createTask(0);
-    parent.store.getLog().finishReplay();
-    for (long index = 0; index < KEY_COUNT; index++) {
-      byte[] key = Codecs.LONG.encode(index);
-      parent.store.selectKey(key, 0, key.length);
-      parent.timer.set(index);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void queriesOfTheNextDeadlineDuringTheImportLoseNoTimer(int parentCount) {
+    Task child = createTask(parentCount);
+    for (int parentIndex = 0; parentIndex < parentCount; parentIndex++) {
+      for (Bytes section : writeParentLog(parentIndex, parentCount)) {
+        child.store.getLog().importSection(section, hash -> true);
+        runs.await(child.store.getLog().awaitCapacity());
+      }
+      CompletableFuture<Void> imported = child.store.getLog().finishSharedImport();
+      assertThat(imported).isNotDone();
+      long missCount = child.store.getLog().getMissCount();
+      child.timer.getNextDeadline();
+      // The key of that deadline would be loaded before the tail, which replaces keys unread.
+      assertThat(child.store.getLog().getMissCount()).isEqualTo(missCount);
+      runs.await(imported);
+      child.timer.getNextDeadline();
     }
-    List<Bytes> parentLog = writeSnapshot(parent);
-    Task child = createTask(1);
-    for (Bytes section : parentLog) {
-      child.store.getLog().importSection(section, hash -> true);
-      runs.await(child.store.getLog().awaitCapacity());
-    }
-
-    CompletableFuture<Void> imported = child.store.getLog().finishSharedImport();
-    assertThat(imported).isNotDone();
-    long missCount = child.store.getLog().getMissCount();
-    child.timer.getNextDeadline();
-    // The key of that deadline would be loaded before the tail, which replaces keys unread.
-    assertThat(child.store.getLog().getMissCount()).isEqualTo(missCount);
-    runs.await(imported);
     child.store.getLog().finishReplay();
     writeSnapshot(child);
 
@@ -52,6 +48,17 @@ class RunSharingTest {
       firedCount++;
     }
     assertThat(firedCount).isEqualTo(KEY_COUNT);
+  }
+
+  private List<Bytes> writeParentLog(int parentIndex, int parentCount) {
+    Task parent = createTask(parentIndex);
+    parent.store.getLog().finishReplay();
+    for (long index = parentIndex; index < KEY_COUNT; index += parentCount) {
+      byte[] key = Codecs.LONG.encode(index);
+      parent.store.selectKey(key, 0, key.length);
+      parent.timer.set(index);
+    }
+    return writeSnapshot(parent);
   }
 
   private Task createTask(int groupId) {
