@@ -119,6 +119,10 @@ final class Benchmark {
       Sample last = watchLoad(run, meter, endNanos);
       networkBytes += fetchNetworkBytes(job, meter);
       List<String> additionalLines = new ArrayList<>();
+      if (first.eventCount() < load.countOwnFillEvents()) {
+        additionalLines.add(
+            "warning: the fill had not ended when the measurement began; use a lower --fill-rate or a longer --warmup");
+      }
       if (memory != null) {
         additionalLines.add(memory.describePeaks(last.rememberedCount()));
       }

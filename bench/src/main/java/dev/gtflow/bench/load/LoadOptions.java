@@ -76,6 +76,11 @@ public final class LoadOptions {
     return parameters;
   }
 
+  /** Returns the events that this process sends during the fill. */
+  public long countOwnFillEvents() throws IOException {
+    return listOwnGateways().stream().mapToLong(workload::countFillEvents).sum();
+  }
+
   /** Validates the options, and returns the indexes of the gateways that this process runs. */
   public List<Integer> listOwnGateways() throws IOException {
     int gatewayCount = workload.countGateways();

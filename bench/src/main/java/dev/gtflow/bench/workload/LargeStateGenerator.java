@@ -77,7 +77,7 @@ final class LargeStateGenerator implements LineStream {
     fleet = new TruckFleet(options, gatewayIndex, plans);
     busySet = new BusySet(fleet.getTruckCount(), random);
     windowEventCount = options.countWindowEvents();
-    fillLineCount = (long) fleet.getTruckCount() * windowEventCount;
+    fillLineCount = options.countFillEvents(gatewayIndex);
     fillNanos = options.computeFillNanos();
     fillTargetCount = Math.min(FILL_BURST_LENGTH, windowEventCount);
     nextOutage = findNextOutage(0);

@@ -139,6 +139,10 @@ public final class WorkloadOptions {
     return TimeUnit.SECONDS.toNanos((eventCount + rate - 1) / rate);
   }
 
+  public long countFillEvents(int gatewayIndex) {
+    return inputDirectory == null ? (long) countTrucks(gatewayIndex) * countWindowEvents() : 0;
+  }
+
   /** Returns whether a generated truck's gateway takes part in the long outage. */
   public boolean hasLongOutage(String truckId) {
     return outages.hasLongOutage(keyStyle.parseTruckNumber(truckId) % gatewayCount, gatewayCount);
