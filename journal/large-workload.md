@@ -64,3 +64,28 @@ The limit is about 0.6 µs an event: 0.4 for the job without deduplication, and 
 
 At 60 million, a truck task computed for 42% of the time, and its collector stopped it for another 15%. It also blocked 500 times a second, against 42 at 30 million. The three tasks were within 6% of their mean, so no
 server was last: a key's load and spill grow with its window, and every server paid them.
+
+## The same on runs
+
+The first version of [the store on runs](state-cache.md), on the same four shared cores. One run each, all exact.
+
+| Commit; remembered events; events/s | `0f3bdc6a`; 30 million; 600,000 | `dc13e897`; 100 million; 400,000 |
+|---|---|---|
+| Truck tasks, ns an event | 1,005 | 1,748 |
+| Of which: adding; expiring; checkpoints and flushes | 19%; 21%; 18% | 25%; 12%; 25% |
+| Main loops; collector; compaction | 408; 200; 140 | 470; 240; 135 |
+| Writing extents; reading pages | 254; 85 | 152; 195 |
+| JIT compilers, after one and three minutes | 1,375 | 288 |
+| Peak disk of a server, for each remembered event | 38 bytes | 28 |
+| Stall after a kill; after that server's restart | | **3.0 s**; 3.4 s |
+
+The routine case at its full size and rate ran once, at `11cb0896`, with four cores for each server. **It did not hold the rate.** Its 295 million events were exact, but the fill was three minutes behind when the run ended. From second 30 to 220
+it mostly took 100,000 to 460,000 events/s on under four cores, and afterwards 1.2 to 1.8 million, also with a server down. The machine's host withheld 720 CPU-seconds during that run, so whether the store waited for a disturbed disk or for
+itself is unknown. At 1.2 million events/s the nodes took about 3 µs an event. A server's peaks were 858 MiB resident and 4.5 GiB of disk.
+
+## What remains
+
+1. Repeat the routine case on an undisturbed machine, and record why tasks wait if the fill is slow again.
+2. `--memory-limit` evicts twice a second, so peaks exceed the limit by up to 30%. A memory cgroup for each node would enforce it exactly.
+3. With `--retention`, sinks are not read a second time after a fault. That needs checksums for ranges of offsets.
+4. The presets `billion` and `cluster` have not run.
