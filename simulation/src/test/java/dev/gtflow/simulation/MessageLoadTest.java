@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class MessageLoadTest {
   private static final int MACHINE_COUNT = Integer.getInteger("machineCount", 64);
+  private static final int WORKER_COUNT = Integer.getInteger("workerCount", 0);
   private static final Topology TOPOLOGY =
       Topology.valueOf(System.getProperty("topology", "auto").toUpperCase(Locale.ROOT));
 
@@ -82,8 +83,8 @@ class MessageLoadTest {
         simulator,
         new ClusterShape(
             MACHINE_COUNT,
-            0,
-            MACHINE_COUNT / Integer.getInteger("machinesPerPartition", 4),
+            WORKER_COUNT,
+            (MACHINE_COUNT + WORKER_COUNT) / Integer.getInteger("machinesPerPartition", 4),
             true,
             ControlSettings.DEFAULT_FAILURE_TIMEOUT,
             StorageSettings.DEFAULT.withJournalFileBytes(1 << 20),
