@@ -85,14 +85,22 @@ A takeover then waited 2 s for a member that refused it, and went on without the
 
 Loopback packets are cheap, and on a saturated machine each hop waits for a core. So relays gain nothing there, and such runs cannot choose a topology.
 
-The 391 workers of [400 processes](../docs/many-processes.md) now pass through their target's server too. **Their cost was not measured.** The one attempt had 4 to 13 cores of steal time, and neither this version nor 9acb93c8 became current in 55 s.
+The 391 workers of [400 processes](../docs/many-processes.md) now pass through their target's server too. Seconds 45 to 60 on 32 idle cores, two alternating runs each:
+
+| Commit | Cores | Acknowledgment p50 | `billing` p99 | Longest latency of the cold start | Failovers in the warm-up |
+|---|---|---|---|---|---|
+| 9acb93c8 | 10.3; 9.4 | 414; 333 ms | 4,183 (still catching up); 506 ms | 17.4; 16.7 s | 1; 0 |
+| 230cf8ae | **13.2; 12.6** | 455; 445 ms | **667; 644 ms** | 10.5; 9.9 s | **10**; 1 |
+
+**The steady state is worse, and the cause is not known.** The later commit also has the new keyed store and producer protocol, and its CPU time peaks every 15 s. With 18 workers on 3 servers, `overlay=direct` changed the
+acknowledgments' p50 by nothing (209 ms), and `billing`'s by 7 ms. In the simulation of 9 servers and 391 workers, 83% of quorums take under 32 ms; a fixed pause of 3 ms, with workers' frames held for 15 ms, gave 78%, and was not kept.
 
 ## What remains, in order
 
 1. **The relays' passes are most of a commit.** A round trip crosses four, each with a pause of up to 20 ms and 39 writes. Separate relays for a cell's output and input would halve both, but double the wake-ups of all other nodes. Relays also run tasks.
 2. **A main loop takes about 20 µs for each frame that it sends or receives**, sockets included. A profile is flat, with many look-ups in cold caches; the codecs are 8% of its Java time. Only fewer frames can bring a node near 7% of its core: a relay would write its cell's
    small checkpoints as one entry. That changes fencing, so model it first.
-3. Measure 400 processes, and clusters of 64 to 200 machines: the threshold of 64 servers is the one at which the controller stops assuming full connections, not a measured one. The steps for heavy traffic have only a unit test.
+3. Find the loss on 400 processes, first with `overlay=direct`. Measure clusters of 64 to 200 machines: the threshold of 64 servers is the one at which the controller stops assuming full connections, not a measured one. The steps for heavy traffic have only a unit test.
 4. **Producers and readers still connect to every owner**, and small producers use their own proxy. With four load machines, they were about 60 of a node's frames a second. Relaying them needs the client's identity and permission in the
    frame, set by the first node, and a disconnection notice to every target.
 5. Raft's grid and the witnesses open most of an ordinary node's 85 connections.
