@@ -29,6 +29,9 @@ Both were tried first, since the real servers handle ten times more messages tha
 The default column is from an earlier commit with two thirds of the confirmation messages. Still, the main loop needs C2, and fewer messages had already cured most of the cold start.
 Only the thresholds remain, in `one-core.options`; `94bd7769` has the exclusion. C1 alone was not adopted, because a node cannot know at its start whether its tasks will saturate it.
 
+With the thresholds alone (`6a029816`), C2 took 8% in the first 20 s. In seconds 50 to 100, the main loop took 11%, and the process 19%. The job was current after 12 s, with a longest latency of 9.7 s:
+one machine paused for seconds, and lost its task only after 8.7 s, probably because a cold start counts as an [overload](overload.md) and prolongs the confirmation.
+
 ## A class-data archive
 
 An archive from a training run's 6,600 classes took a server's start from 2.0 to 1.3 CPU-seconds, a deploy from 1.1 to 0.7, and the first 8 s of load from 1.6 to 1.3. Writing it takes 5 s.

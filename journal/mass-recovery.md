@@ -58,16 +58,21 @@ the compiler's settings and the confirmations of ownership also changed, so the 
 | The same when they return; when 10% are killed; when one is | 12; 9.5; in the noise | **4.8; 4.5**; 2.1 | 3; 4; 2 |
 
 In the second run, the oldest record was already 1.6 s old at the pause, and took 2 s more after its task's restore. So **the usual latency of about 1.5 s counts twice**, and lowering it is the largest remaining gain.
-For the next 30 s, rebalancing separated pairs of ledgers, each move with a latency of 3 to 4 s. Three changes followed, whose gain is measured only in tests:
+For the next 30 s, rebalancing separated pairs of ledgers, each move with a latency of 3 to 4 s. Three changes followed:
 
 - Two nearly idle tasks of one stage stay together unless the target has none.
 - A server that ignored the election is probed for 0.5 s instead of 0.8.
 - The first of many verdicts waits for the others. In the first run, it had delayed them by a commit of 0.5 s.
+
+A third run, on `6a029816` and other machines, had these and allowed C2 for all code. The tasks were assigned after 3.9 s, in one commit, and rebalancing made 4 moves before the return instead of 63.
+But the mean takeover took 2.8 s instead of 1.8, the last ended after 9.3 s, and **the longest latency was 12.0 s**; 5.6 s at the return, and 5.3 s when 10% were killed. Single runs do not separate
+the machines from the compiler's setting. One server was declared down without a fault, and its task went to the one slow machine, which had just passed its test and was empty; that takeover took 4.5 s.
 
 ## What remains, in order
 
 1. A planned move stalls its keys for a whole takeover, 0.75 s, and its new owner then runs uncompiled code. That is the latency after a return.
 2. Publication is two Raft rounds, often behind another commit. With 220 of 400 voters, each waits for the slowest tenth of the survivors.
 3. Probes could start at the election instead of after the first commit, 0.6 s earlier.
-4. A member reads each small shard of a log separately, up to 256 for one restore.
+4. The slowest machine sets the longest latency. Placement learns of it only from its pauses, which end once it has no task, so it returns to service after a minute.
+5. A member reads each small shard of a log separately, up to 256 for one restore.
 
