@@ -50,7 +50,7 @@
     <argLine>-Xmx3g -XX:+UseSerialGC</argLine>
     <!-- For modules whose tests start clusters of real processes, which need several cores each. -->
     <test.processForkCount>0.2C</test.processForkCount>
-    <test.processArgLine>-Xmx3g</test.processArgLine>
+    <test.processArgLine>-Xmx6g</test.processArgLine>
   </properties>
 
   <dependencyManagement>
