@@ -102,7 +102,8 @@ class KeyedStoreTest {
   }
 
   @Property(tries = 100)
-  void clearsOfALargeMapSurviveRollbacksSnapshotsAndRestores(@ForAll long seed) {
+  void clearsOfALargeMapSurviveRollbacksSnapshotsAndRestores(
+      @ForAll long seed, @ForAll boolean getsBeforePuts) {
     Random random = new Random(seed);
     States states = new States(seed);
     Model model = new Model();
@@ -113,7 +114,7 @@ class KeyedStoreTest {
         Model changed = model.copy();
         states.selectKey("key");
         states.store.beginTransaction();
-        changeMapRandomly(states, changed, random);
+        changeMapRandomly(states, changed, random, getsBeforePuts);
         if (random.nextInt(3) == 0) {
           states.store.rollBackTransaction();
         } else {
@@ -132,7 +133,9 @@ class KeyedStoreTest {
       log.forEach(restored.store.getLog()::restoreSection);
       restored.store.getLog().finishReplay();
       assertMatches(restored, Map.of("key", model));
-      assertThat(states.store.getMapSize("map")).isEqualTo(model.map().size());
+      long size = model.map().size();
+      assertThat(states.store.getMapSize("map"))
+          .isBetween(size, getsBeforePuts ? size : Long.MAX_VALUE);
     }
     assertClearingFreesEverything(states, Set.of("key"));
   }
@@ -488,7 +491,8 @@ class KeyedStoreTest {
     }
   }
 
-  private static void changeMapRandomly(States states, Model model, Random random) {
+  private static void changeMapRandomly(
+      States states, Model model, Random random, boolean getsBeforePuts) {
     for (int remaining = random.nextInt(4); remaining > 0; remaining--) {
       switch (random.nextInt(4)) {
         case 0 -> {
@@ -504,6 +508,9 @@ class KeyedStoreTest {
                 .longs(200, 0, 1000)
                 .forEach(
                     mapKey -> {
+                      if (getsBeforePuts) {
+                        assertThat(states.map.get(mapKey)).isEqualTo(model.map().get(mapKey));
+                      }
                       states.map.put(mapKey, "value");
                       model.map().put(mapKey, "value");
                     });
