@@ -49,9 +49,12 @@ The two changes were made together, so their separate gains are unknown. That jo
 
 | Other workloads on those cores, one run each | Result |
 |---|---|
+| Values of 1,000 bytes, 1.2 to 2 times a heap of 256 MiB | Four kills stall for 0.6 to 1.0 s; 14,000 to 20,000 records/s with uniform keys, and 5.1 to 6.1 bytes of disk for each live byte |
 | Map entries of 1,000 bytes, twice a heap of 256 MiB, before puts stopped reading | A kill stalls for 0.9 s and a restart of all servers for 5.1 s, but only **3,900 to 7,300 records/s** |
 | The fleet job with 60 million remembered events, at 250,000 events/s, which saturates the cores | A kill stalls for **4.3 to 4.9 s**; 148,000 events for each CPU second |
 | Prefetching the pages of a batch's ordered maps, in a microbenchmark, three runs each | 1,539 to 1,945 ns for each record before, 1,085 to 1,175 ns after |
+
+The simulation detects five of the store's six mutations within 24 seeds. The run of `restore_omits_timer_index` was ended after seven minutes for all six, without a result.
 
 ## What remains, in order
 
