@@ -94,6 +94,15 @@ record LogContext(
    */
   <R extends Record> void callMember(
       Member member, Message request, Class<R> replyType, Consumer<Optional<R>> callback) {
+    callMember(member, request, Route.SECONDARY, replyType, callback);
+  }
+
+  <R extends Record> void callMember(
+      Member member,
+      Message request,
+      Route route,
+      Class<R> replyType,
+      Consumer<Optional<R>> callback) {
     Futures.onCompletion(
         findAddress(member)
             .map(
@@ -105,7 +114,7 @@ record LogContext(
                         messenger.isCongested(address)
                             ? 4 * CALL_TIMEOUT_NANOS
                             : CALL_TIMEOUT_NANOS,
-                        Route.SECONDARY))
+                        route))
             .orElseGet(() -> CompletableFuture.completedFuture(null)),
         (reply, failure) -> loop.execute(() -> callback.accept(Optional.ofNullable(reply))));
   }

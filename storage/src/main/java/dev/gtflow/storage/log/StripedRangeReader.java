@@ -4,6 +4,7 @@ import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.metrics.Counter;
+import dev.gtflow.protocol.net.Route;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.storage.EntryRange;
 import dev.gtflow.storage.RangeReader;
@@ -217,9 +218,11 @@ final class StripedRangeReader implements RangeReader {
       localReader.readRanges(ranges, (shard, index) -> handleShard(reads.get(index), shard));
       return;
     }
+    // A task waits for this read, and each relay would delay it by milliseconds.
     context.callMember(
         member,
         new ReadShardRanges(ranges),
+        Route.DIRECT,
         ShardsReply.class,
         reply -> {
           for (int i = 0; i < reads.size(); i++) {
