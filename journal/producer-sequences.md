@@ -34,6 +34,9 @@ later would have needed no hook in the import, but a second protocol to tell whe
 task: as a closed anonymous id, a full table could delete it before it returned. Probes add the highest inherited epoch to their rising
 numbers, since a new task's own start low, and a dead predecessor's claim could tie with its successor's.
 
+`simulation/check-mutations.sh` breaks these rules. Random seeds find a merge that keeps the highest position only rarely (first at seed 56), and no test found a wrong
+position inside a batch until `checkpointInsideABatchKeepsExactlyTheProcessedRecords` was added for it.
+
 Each child copies its parent's whole archive of idle ids, so an import is refused if those copies exceed the node's buffer budget. A repartitioning used
 to be the remedy for a full archive, because it left the old one behind; now that takes a new source.
 
@@ -73,3 +76,31 @@ with the state topic deleted. All four jobs had each of their 400 records once. 
 
 Two things got worse. An idle range stays behind, so if Kafka deletes records that were sent but whose position was not saved, the connector often cannot prove that the job has them, and asks
 for `--skip-deleted`. And an old backup whose last records Kafka has deleted now needs `--skip-unverified`, where `CutFinder` could often count back.
+
+The first was a tested promise: `sourceSkipsOnlyDeletedRecordsOnRequest` now expects that request where a range was idle. Saving, before each send, the number that each range
+will have reached would restore it, for one Kafka transaction in each poll. That is not built.
+
+## Cost
+
+`gtflow bench` with three servers at 1.5 million events/s, on an otherwise idle 32-core AMD EPYC that ran the three cases on separate cores. Three alternating runs of
+the first version against its parent commit, 20 s after 55 s, all with exact output. Figures are cores.
+
+| Case | Servers, before | After | Clients, before | After | Batches that a server receives each second, before; after |
+|---|---|---|---|---|---|
+| 3 partitions | 0.90, 0.82, 0.76 | 0.84, 0.93, 0.82 | 0.39, 0.35, 0.33 | 0.40, 0.40, 0.38 | 219 to 220; 218 to 220 |
+| 300 partitions | 2.80, 2.52 | 2.87 | 0.52, 0.49 | 0.65 | 8,062 to 8,108; 8,059 |
+| 10,000 producers | 1.30, 1.15, 1.15 | 1.27, 1.35, 1.24 | 3.06, 2.76, 2.58 | 3.18, 3.36, 2.94 | 13,325 to 13,366 bundles; 13,273 to 13,354 |
+
+With 300 partitions, one run before and two after were still catching up from their start, and are left out. The network carries about one byte more for each event.
+The unchanged generator's CPU varied by 15% between runs. Divided by it, the servers were equal with 3 partitions and 4% higher with 10,000 producers, and the clients were 5 to 15% higher.
+
+The client had a map entry, a table update and three arrays for each batch. It now shares one array of gaps and one of hashes in each append, and updates the table only for a
+token; a task decodes numbers a second time only if a checkpoint splits the batch. That version was measured only on three cores of a busy machine, 12 s after 35 s:
+
+| Case | Servers, before numbering | Now | Clients, before numbering | Now |
+|---|---|---|---|---|
+| 3 partitions, 600,000 events/s | 0.57, 0.51, 0.58 | 0.54, 0.66, 0.54 | 0.20, 0.22, 0.22 | 0.20, 0.26, 0.22 |
+| 300 partitions, 200,000 events/s | 2.36, 2.30, 2.41 | 2.51, 2.50, 2.38 | 0.33, 0.40, 0.25 | 0.22, 0.22, 0.31 |
+| 10,000 producers, 300,000 events/s | 0.58, 0.71, one run behind | 0.53, 0.58, 0.61 | 1.09, 1.39 | 1.14, 1.16, 1.31 |
+
+Those ranges overlap, so they exclude only a large cost. Equal CPU at the full rate is not shown, and HTTP and Kafka were not measured.

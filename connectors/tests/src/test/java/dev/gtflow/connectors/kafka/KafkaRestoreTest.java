@@ -12,18 +12,25 @@ import dev.gtflow.protocol.range.RangeLookup;
 import dev.gtflow.protocol.range.RangeMap;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
@@ -316,6 +323,73 @@ class KafkaRestoreTest extends KafkaTestBase {
     assertEachWordOnce("inexact", "a", "b", "c", "d", "e");
   }
 
+  /** Revision 9acb93c8 wrote the backup, of a job that has "a" to "c" from producer "counted". */
+  @ParameterizedTest
+  @CsvSource({"0, 'a,b,c,d,e,f'", "1, 'a,b,c,e,f'", "5, 'a,b,c,f'"})
+  void replayOfCountedRecordsSendsNoneTwice(int firstOffset, String expectedWords)
+      throws Exception {
+    String name = "counted" + firstOffset;
+    restoreCountedBackup(name);
+    createTopic(name, 1);
+    sendValues(name, 0, "a", "b", "c", "d", "e");
+    deleteRecords(name, 0, firstOffset);
+    KafkaOptions options = createOptions(name);
+    try (GtflowClient client = cluster.connectClient();
+        PartitionScanner scanner =
+            options.createScanner(new TopicPartition(name, 0), IsolationLevel.READ_COMMITTED)) {
+      Function<KafkaSession, PartitionForwarder> forwarderFactory =
+          session ->
+              new PartitionForwarder(
+                  session,
+                  "counted",
+                  0,
+                  new PositionBookmark(client, name, "lines", "counted"),
+                  producerOptions -> client.openProducer(name, "lines", producerOptions));
+      new KafkaInstance()
+          .runSession(
+              options,
+              name,
+              session -> {
+                PartitionForwarder forwarder = forwarderFactory.apply(session);
+                assertThat(forwarder.needsReplay()).isTrue();
+                assertThat(
+                        forwarder.tryReplayRecords(
+                            scanner, firstOffset, 5, /* skipsUnverified= */ false))
+                    .isEqualTo(firstOffset == 0);
+                if (firstOffset > 0) {
+                  assertThat(
+                          forwarder.tryReplayRecords(
+                              scanner, firstOffset, 5, /* skipsUnverified= */ true))
+                      .isTrue();
+                }
+                Map<String, String> state = new HashMap<>();
+                forwarder.collectState(state);
+                session.commitState(state);
+                forwarder.abortProducer();
+              });
+      sendValues(name, 0, "f");
+      new KafkaInstance()
+          .runSession(
+              options,
+              name,
+              session -> {
+                PartitionForwarder forwarder = forwarderFactory.apply(session);
+                assertThat(forwarder.needsReplay()).isFalse();
+                scanner.scanRecords(
+                    0,
+                    6,
+                    records -> {
+                      forwarder.prepareRecords(records, forwarder.getNextOffset());
+                      return true;
+                    });
+                forwarder.sendPreparedRecords();
+                forwarder.flushRecords();
+              });
+    }
+
+    assertEachWordOnce(name, expectedWords.split(","));
+  }
+
   @Test
   void restartSendsTheUnkeyedRecordsBeforeAStoredOne() throws Exception {
     storeRecordAfterGap("unordered");
@@ -434,5 +508,17 @@ class KafkaRestoreTest extends KafkaTestBase {
     for (String cloneName : cloneNames) {
       cluster.executeCommand("job", "restore", location, "--name=" + cloneName);
     }
+  }
+
+  private static void restoreCountedBackup(String jobName) throws IOException {
+    Path location = directory.resolve("backup-" + jobName);
+    try (FileSystem archive =
+            FileSystems.newFileSystem(Path.of("src/test/resources/counted-backup.zip"));
+        Stream<Path> paths = Files.walk(archive.getPath("/"))) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, location.resolve(path.toString().substring(1)));
+      }
+    }
+    cluster.executeCommand("job", "restore", location.toString(), "--name=" + jobName);
   }
 }

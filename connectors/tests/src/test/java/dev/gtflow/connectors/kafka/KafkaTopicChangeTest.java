@@ -334,30 +334,35 @@ class KafkaTopicChangeTest extends KafkaTestBase {
 
   @Test
   void sourceSkipsOnlyDeletedRecordsOnRequest() throws Exception {
-    Uuid topicId = createTopic("expiring", 3);
+    Uuid topicId = createTopic("expiring", 4);
     String source = "kafka-source words lines --name=expiring --topic=expiring --until-end";
     sendValues("expiring", 0, "ex0");
     sendValues("expiring", 2, "ex1");
     startConnector(source).awaitExit(0);
     sendValues("expiring", 0, "exlost", "ex2");
-    // The empty lines reach every range, which shows that none lacks the deleted record.
+    // Sixteen runs of records reach every range, which shows that none lacks the deleted record.
     String[] values =
-        Stream.concat(Stream.of("ex3", "ex4"), Stream.generate(() -> "").limit(46))
+        Stream.concat(Stream.of("ex3", "ex4"), Stream.generate(() -> "").limit(254))
             .toArray(String[]::new);
     sendValues("expiring", 1, values);
     crashAfterSending("expiring", topicId, 1, values);
+    // Two records leave a range idle, which cannot be told from one that lacks the deleted record.
+    sendValues("expiring", 3, "ex6", "ex7");
+    crashAfterSending("expiring", topicId, 3, "ex6", "ex7");
+    deleteRecords("expiring", 3, 1);
     deleteRecords("expiring", 0, 2);
     deleteRecords("expiring", 1, 1);
 
     assertThat(startConnector(source).awaitExit(1)).contains("--skip-deleted");
     assertThat(startConnector(source + " --skip-deleted").awaitExit(0))
-        .contains("offsets 1 to 1 of expiring-0")
+        .contains("offsets 1 to 1 of expiring-0", "offsets 0 to 0 of expiring-3")
         .doesNotContain("expiring-1");
     sendValues("expiring", 1, "ex5");
     startConnector(source).awaitExit(0);
     cluster.flushJob();
 
-    assertThat(readCounts("ex")).isEqualTo(formatCounts("ex0", "ex1", "ex2", "ex3", "ex4", "ex5"));
+    assertThat(readCounts("ex"))
+        .isEqualTo(formatCounts("ex0", "ex1", "ex2", "ex3", "ex4", "ex5", "ex6", "ex7"));
   }
 
   @Test
