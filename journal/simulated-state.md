@@ -29,17 +29,24 @@ dead letters 64, idle timers 10, broadcast tables 37, a restored backup 43. Each
 |---|---|
 | [Slow reads stopped all commits](bug-slow-reads-collapse.md) | 3 of 120 seeds |
 | An upgrade's [check of keys](upgrade-key-check.md) took a random key for a changed one | 10 of 395 seeds, on the day it was written |
+| [A status query deleted timers during a split or merge](bug-status-deletes-shared-timers.md) | 1 of 155 seeds with forced repartitionings, after the first half of the fix |
+| The replay of a log's tail on a full node kept 523 flushes in memory, seven times the limit | 1 of about 200 seeds, by the new bound on each node's state |
+| Pages that idle stores kept from their last reads stalled a small node for good | With a limit of 256 KiB and three such stores |
+| Removing an ordered map's first entries read the same five pages again for each | 1 of about 200 seeds, as a stall |
 | A reader failed to decode a block, in a seed that did not replay | 1 of 395. Probably [the compiler's bug](bug-compiled-decoder-returns-zeros.md), which depends on how warm the JVM is. A batch now prints where an exception began |
+
+Two sizes were wrong for the store of runs. With 64-byte pages, the resident top indexes take 7 to 15% of the runs, so 3,000 keys exceeded any small limit; such runs now have 256-byte pages and at least 1.5 MiB.
+And the bound on a node's state allows 2 MiB more for a log's tail, so it sees only gross excess. A restored job's producers wait for the backup's output, so they now get the idle timers' delay too.
 
 ## Upgrades from the previous release
 
 The stored fixtures have one small job, so they say little about the conversion of large state. For one experiment, the simulation's sources were compiled against the jars of `9acb93c8`. They ran 120 generated and
 event-time jobs under crashes, repartitionings and migrations, and saved the disks after a power loss (20 of them shortly after the start of a change) or a backup (40). The new code opened each under further faults, got all
-input again, and passed the audit. That found [a renamed enum](bug-renamed-enum-suspends-jobs.md), and with the store of runs [a mixed import](bug-upgrade-during-import.md). The experiment is not in the repository, since both sides need the same frozen jobs; the next release has `simulation.jobs`, so its successor can keep such fixtures.
+input again, and passed the audit. That found [a renamed enum](bug-renamed-enum-suspends-jobs.md), and with the store of runs [a mixed import](bug-upgrade-during-import.md). On `96ed55a2`, with a threefold state limit for 3,000 keys, all 120 pass. The experiment is not in the repository, since both sides need the same frozen jobs; the next release has `simulation.jobs`, so its successor can keep such fixtures.
 
 ## Parallel tests
 
-Each module ran its tests in one thread. Forks now scale with the cores: 0.7 each, or 0.2 where tests start real processes. Four long classes also run their seeds on several threads.
+Each module ran its tests in one thread. Forks now scale with the cores: 0.7 each, or 0.2 where tests start real processes. Six long classes also run their seeds on several threads.
 
 ## What remains, in order
 
@@ -47,3 +54,5 @@ Each module ran its tests in one thread. Forks now scale with the cores: 0.7 eac
 2. Readers of some partitions, and `read --since`, against the model.
 3. That no idle timer fires early. The generated windows give the same output whenever they close.
 4. The dead letters of the event-time job are not read, only the absence of their effects.
+5. The status of an importing task still queries its store between the import's steps. It should report nothing before the restore has ended.
+6. A time limit for each seed. One that spins occupies a thread of its batch without a report.
