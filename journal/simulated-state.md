@@ -50,9 +50,10 @@ Each module ran its tests in one thread. Forks now scale with the cores: 0.7 eac
 
 ## What remains, in order
 
-1. Suspended tasks and added sinks in the random run. `GeneratedJobTest` and `EventTimeChangeTest` have them, with power losses only, and repeat some of its driver.
-2. Readers of some partitions, and `read --since`, against the model.
-3. That no idle timer fires early. The generated windows give the same output whenever they close.
-4. The dead letters of the event-time job are not read, only the absence of their effects.
-5. The status of an importing task still queries its store between the import's steps. It should report nothing before the restore has ended.
-6. A time limit for each seed. One that spins occupies a thread of its batch without a report.
+1. Thousands of seeds on the store of runs, also with `--faults REPARTITION`. It has had only some hundreds, and those found a bug about every 150.
+2. Suspended tasks and added sinks in the random run. `GeneratedJobTest` and `EventTimeChangeTest` have them, with power losses only, and repeat some of its driver.
+3. Readers of some partitions, and `read --since`, against the model.
+4. That no idle timer fires early. The generated windows give the same output whenever they close.
+5. The dead letters of the event-time job are not read, only the absence of their effects.
+6. The status of an importing task still queries its store between the import's steps. It should report nothing before the restore has ended.
+7. A time limit for each seed. One that spins occupies a thread of its batch without a report.
