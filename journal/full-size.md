@@ -84,3 +84,39 @@ Every run that reached its end was exact. The first two columns share one set of
 - **Excluding message code from the optimizing compiler was a wrong guess.** It saved 5.5% of a core in the compiler, and cost 8% in the main loop.
 - **Why the last were last.** In the first runs, a few machines paused for a second or more again and again, and got their tasks back each time; one was a relay.
   In the 10.2 s stall, 2.7 s were the election, 1.7 s the verdict, 1.9 s the takeover, and the rest the pipeline's latency before and after.
+
+## Cells, with reads confirmed by appends
+
+The question: what does removing the confirmations gain, and what does a relay's pause between passes trade? Revision 6a029816 also has the new state store and producer
+protocol. This third set of machines was noisier, so compare only within the table. All three runs were exact.
+
+| A relay's pause for each write | 0.2 ms | 0.5 ms | 1 ms |
+|---|---|---|---|
+| Longest latency after the cold start, s | 6.9 | 9.7 | 6.9 |
+| `billing` p99; longest latency, s | 1.3; 2.7 | 1.6; 10.0 | 1.5; 3.6 |
+| Mean wait for a write quorum, ms | 185 | 159 | 185 |
+| Nodes declared down; evacuated, in 100 s | 0; 0 | 1; 1 | 0; 0 |
+| Median machine, % of its core: a task's thread | 1.1 | 1.1 | 1.1 |
+| The main loop | 10.6 | 10.5 | 8.5 |
+| The journal's thread; waiting for the disk | 2.6; 2.3 | 2.3; 2.4 | 1.7; 1.4 |
+| The optimizing compiler | 2.8 | 2.5 | 2.0 |
+| The node process | 18 | 18 | 14 |
+| Stolen; idle | 4; 66 | 4; 67 | 4; 73 |
+| Socket writes a second: median; busiest relay | 112; 3,050 | 103; 1,955 | 81; 1,035 |
+| Journal syncs a second | 59 | 48 | 31 |
+
+With 0.5 ms, the longest latency was 3.8 s after one kill, 12.0 s with 45% silent (half, 90% and all of their tasks restored after 6.8, 7.7 and 9.0 s), 5.6 s when they
+returned, and 5.3 s after 10% were killed. The 10.0 s without a fault began with a server that answered nothing for over 2 s. Its task went to the only idle node, which had
+been evacuated for pauses until 2 s earlier, and took 4.6 s to restore there.
+
+## What stands in the way
+
+The limit is a p99 of about 0.4 s, and the runs are at 3 to 4 times that. Machines are two thirds idle, so they mostly wait.
+
+1. **Two commits in a row, each through six hops.** A quorum takes 160 to 185 ms whatever the relays' pause, and needs 15/16 of a stripe, which is nearly every cell. So it waits for
+   the slowest of 20 relays, and relays run tasks too. Neither fewer packets nor a shorter pause moved it; the next measurement is the time in each hop.
+2. **Shards, not packets, now cost the CPU:** about 1,000 a second in and out of each node, each with its own acknowledgment. 7% needs one entry for a cell's checkpoints, or one
+   header for a bundle's shards.
+3. **Ticks spread into 30 to 60 syncs a second,** where 4 to 8 would do.
+4. **Producers and readers are still direct,** and a median node holds 83 connections.
+5. **A stall is the election (2.7 s), the verdict, the takeover (about 2 s each) and twice the steady latency.** Lowering the last shortens every row.
