@@ -30,6 +30,26 @@ The rows leave out the output journals' scrub, which is the likely reason that t
 
 **The price of the first change:** a crash within about 1 s of a commit, instead of within a tick, makes its records look younger. That errs toward keeping them.
 
+## Result: not won back
+
+Commit `93b80b2a` has these changes, and also the store on runs, the overlay and the new producer protocol. It alternated three times with the earlier revisions, on the same kind of machine. Each figure is the mean of two
+exact clusters, among four that ran at once. The host withheld 3 to 92 CPU-seconds in each run.
+
+    gtflow bench --warmup 70 --duration 20
+
+| Million events per CPU-second | Runs | Median | Truck tasks; JIT compilers, median ns |
+|---|---|---|---|
+| `72fef351` | 2.34, 2.45, 2.37 | 2.37 | 287; 24 |
+| `9acb93c8` | 2.09, 2.15, 2.05 | 2.09 | 301; 40 |
+| `93b80b2a` | 2.15, 2.09, 2.37 | 2.15 | 302; 43 |
+
+So it is **no faster than `9acb93c8` beyond the noise, and 9% below `72fef351`**. In one undisturbed run side by side, `72fef351` gave 2.71, `9acb93c8` 2.53, the two changes above 2.58 (`35c6f86d`), and the store on runs
+2.38 (`11cb0896`). That store took the truck tasks from 251 to 272 ns. What stands in the way, in order:
+
+1. The compilers' 19 ns above `72fef351`. The cause was not isolated; one node's compilation log showed dozens of methods, mostly of storage, sinks and control. It may be gone after some minutes, so first compare runs with a warm-up of 300 s.
+2. The new store's cost for small state. Profiles, scaled to equal parsing time, give 9 ns more in the join and the window, 4 for flushing runs and 2 for admitting a batch.
+3. The chain itself; see [efficiency-limit.md](efficiency-limit.md).
+
 ## What gained nothing
 
 `ChainBenchmark` on a busy Intel Xeon, chain and checkpoint together, means of eight rounds on rotating cores unless stated.
@@ -41,6 +61,7 @@ The rows leave out the output journals' scrub, which is the likely reason that t
 | `InlineSmallCode=6000` and `FreqInlineSize=500` | 215 |
 | Allocation prefetch of 8 lines at a distance of 512 bytes | 206; it was slower [in a cluster](efficiency-limit.md#jvm-options) |
 | Steps of 1,024 or 256 records instead of 64 (two runs, chain only) | 191; 200, against 193 |
+| `SlotSet.contains` without a branch on the array's length (eight runs each) | 209, against 210. In the runs above its clusters gave 2.12, 1.98 and 2.32 million |
 
 **Wrong guesses.** Confirming ownership for each read was the first suspect, but a cluster with live readers sends almost no such request. Profiles charge up to a tenth of the chain to `PlanJoin.activatePlan`, which
 rarely runs; instruction addresses showed no hot spot in the join, only type checks and dependent loads from the operator to its row. Only a chain that is compiled at deploy would remove those.
