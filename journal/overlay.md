@@ -20,7 +20,7 @@ median machine 37% busy, against 5% with 4 peers. That is about 170 µs for each
 
 ## Topologies on real machines
 
-400 one-core servers with TLS, 1.5 million events/s, seconds 50 to 100 of the load; one run each. Compare only within a commit: the machines and the compiler settings differ between them.
+400 one-core servers with TLS, 1.5 million events/s, seconds 50 to 100 of the load; one run each. The p99 is the median over intervals of 2 s. Compare only within a commit: the machines and the compiler settings differ between them.
 
 | Commit | Topology | Socket writes/s: median; highest node | Quorum, mean | `billing` p99 | Node process | Machine idle |
 |---|---|---|---|---|---|---|
@@ -29,11 +29,17 @@ median machine 37% busy, against 5% with 4 peers. That is about 170 µs for each
 | f6dd92fe | **Cells** | 187; 1,925 | 284 ms | 2 to 3 s | 31% | 44% |
 | c5c0f681 | Pairs: cells, with every light frame on both routes | 310; 1,873 | 166 ms | About 1.3 s | 25% | 52% |
 | c5c0f681 | **Cells** | 200; 2,004 | 143 ms | About 1.1 s | 25% | 53% |
+| 6a029816 | **Cells**, without ownership polls | 103; 1,955 | 159 ms | About 1.7 s | 19% | 63% |
+| 6a029816 | The same, with a pause of 0.2 ms for each write instead of 0.5 | 112; 3,050 | 185 ms | About 1.4 s | 19% | 61% |
+| 6a029816 | The same, with 1 ms | 81; 1,035 | 185 ms | About 1.6 s | 15% | 69% |
 
 In the grid every machine writes as often as a relay of cells does, because the ticks of 400 machines spread over the whole interval, and every pass writes to all neighbors. The count of 76 writes for each tick assumed one pass.
 
 **Pairs were a wrong guess.** A cell hides 20 members, and a stripe spares 16, so a commit waits for the slowest of 13 relays; and in the first run, one relay paused for 1 to 2 s again and again. The simulation agreed, as below.
 But on real machines the doubled bytes cost more than the shorter tail gained. Avoiding a relay after each timeout came in the same commit, and may have taken that gain. The setting remains for machines that stall often.
+
+**The pause was a wrong guess too.** Relays write at its limit, so it seemed to be most of a commit. But a fivefold change left the quorum's time as it was. A pause of 1 ms saves a fifth of the CPU time; it is not the default yet,
+because it has not run with faults, and would also delay a machine's workers.
 
 ## Ownership polls were half of the frames
 
@@ -43,7 +49,9 @@ The first run with cells had 1,310 `UpdateMarks` a second on each node, against 
 |---|---|---|
 | A task with idle timers confirms its ownership up to every 100 ms | An entry that is appended after the request and becomes durable proves the same, so a busy log waits for that (`ConfirmationDeferrer`) | |
 | A poll repeated its request after 75 ms, less than a relayed round trip, and reviewed all members at each reply | It waits for the time of a reroute, and backs off | 510 to 810, with the first change |
-| A reader that arrives during a commit needs a confirmation, and on a wide stripe most do. They still polled while commits were fast | The next entry confirms those too | Not measured yet |
+| A reader that arrives during a commit needs a confirmation, and on a wide stripe most do. They still polled while commits were fast | The next entry confirms those too | Under 11 |
+
+That halved the socket writes, but latency did not fall. A reader that arrives during a commit now waits for the next one, up to an interval longer than for a poll; that cost was not isolated.
 
 ## Overload
 
@@ -92,13 +100,14 @@ The 391 workers of [400 processes](../docs/many-processes.md) now pass through t
 | 9acb93c8 | 10.3; 9.4 | 414; 333 ms | 4,183 (still catching up); 506 ms | 17.4; 16.7 s | 1; 0 |
 | 230cf8ae | **13.2; 12.6** | 455; 445 ms | **667; 644 ms** | 10.5; 9.9 s | **10**; 1 |
 
-**The steady state is worse, and the cause is not known.** The later commit also has the new keyed store and producer protocol, and its CPU time peaks every 15 s. With 18 workers on 3 servers, `overlay=direct` changed the
+**The steady state is worse, and the cause is not known.** The later commit also has the new keyed store and producer protocol, and its CPU time peaks every 15 s. With 18 workers on 3 servers, 9acb93c8 took 0.52 cores and this version 0.56, with equal `billing` latency; `overlay=direct` took 0.52, and changed the
 acknowledgments' p50 by nothing (209 ms), and `billing`'s by 7 ms. In the simulation of 9 servers and 391 workers, 83% of quorums take under 32 ms; a fixed pause of 3 ms, with workers' frames held for 15 ms, gave 78%, and was not kept.
 
 ## What remains, in order
 
-1. **The relays' passes are most of a commit.** A round trip crosses four, each with a pause of up to 20 ms and 39 writes. Separate relays for a cell's output and input would halve both, but double the wake-ups of all other nodes. Relays also run tasks.
-2. **A main loop takes about 20 µs for each frame that it sends or receives**, sockets included. A profile is flat, with many look-ups in cold caches; the codecs are 8% of its Java time. Only fewer frames can bring a node near 7% of its core: a relay would write its cell's
+1. **Latency misses its target of 600 ms by a factor of two or more.** A quorum takes 160 ms on machines that are 63% idle, and a sync 9 ms of that. A record crosses two commits, a shuffle and a reader's confirmation.
+   Time each hop first. The suspects are relays on machines with much steal time, 22% at the 90th percentile, and the relays' own machines, whose idle time was not measured. Then choose relays by their delay, and keep tasks off them.
+2. **A main loop takes 11% of its core, or about 25 µs for each frame that it sends or receives**, sockets included. A profile is flat, with many look-ups in cold caches; the codecs are 8% of its Java time. Only fewer frames can bring a node near 7% of its core: a relay would write its cell's
    small checkpoints as one entry. That changes fencing, so model it first.
 3. Find the loss on 400 processes, first with `overlay=direct`. Measure clusters of 64 to 200 machines: the threshold of 64 servers is the one at which the controller stops assuming full connections, not a measured one. The steps for heavy traffic have only a unit test.
 4. **Producers and readers still connect to every owner**, and small producers use their own proxy. With four load machines, they were about 60 of a node's frames a second. Relaying them needs the client's identity and permission in the

@@ -28,8 +28,8 @@ final class LinkTable {
   private static final long COLLECTION_NANOS = MILLISECONDS.toNanos(3);
 
   /**
-   * A write costs a small machine 0.1 to 0.2 ms, and its reply as much again. A shorter pause
-   * trades CPU for latency.
+   * A write costs a small machine 0.1 to 0.2 ms, and its reply as much again. Twice this pause
+   * saves a fifth of the CPU time, but has not run with faults; see journal/overlay.md.
    */
   private static final long PAUSE_NANOS_PER_WRITE =
       MICROSECONDS.toNanos(Long.getLong("gtflow.relayPauseMicros", 500));
