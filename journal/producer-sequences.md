@@ -95,7 +95,15 @@ With 300 partitions, one run before and two after were still catching up from th
 The unchanged generator's CPU varied by 15% between runs. Divided by it, the servers were equal with 3 partitions and 4% higher with 10,000 producers, and the clients were 5 to 15% higher.
 
 The client had a map entry, a table update and three arrays for each batch. It now shares one array of gaps and one of hashes in each append, and updates the table only for a
-token; a task decodes numbers a second time only if a checkpoint splits the batch. That version was measured only on three cores of a busy machine, 12 s after 35 s:
+token; a task decodes numbers a second time only if a checkpoint splits the batch. The same comparison for that version, 12 s after 44 s:
+
+| Case | Servers, before numbering | Now | Clients, before numbering | Now |
+|---|---|---|---|---|
+| 3 partitions | 0.82, 0.77, 0.72 | 0.77, 0.73, 0.66 | 0.39, 0.38, 0.37 | 0.41, 0.39, 0.37 |
+| 10,000 producers | 1.41, 1.27, 1.20 | 1.37, 1.15, 1.08 | 3.16, 3.06, 2.91 | 3.15, 2.99, 2.85 |
+
+With 300 partitions, neither version had caught up in any run. That start, in which the optimizing compiler takes up to a core of each server, deserves a look of its own.
+At lower rates, on three cores of a busy machine, 12 s after 35 s:
 
 | Case | Servers, before numbering | Now | Clients, before numbering | Now |
 |---|---|---|---|---|
@@ -103,4 +111,4 @@ token; a task decodes numbers a second time only if a checkpoint splits the batc
 | 300 partitions, 200,000 events/s | 2.36, 2.30, 2.41 | 2.51, 2.50, 2.38 | 0.33, 0.40, 0.25 | 0.22, 0.22, 0.31 |
 | 10,000 producers, 300,000 events/s | 0.58, 0.71, one run behind | 0.53, 0.58, 0.61 | 1.09, 1.39 | 1.14, 1.16, 1.31 |
 
-Those ranges overlap, so they exclude only a large cost. Equal CPU at the full rate is not shown, and HTTP and Kafka were not measured.
+Equal CPU is thus shown within the noise for 3 partitions and for 10,000 producers, but not for 300 partitions at the full rate. HTTP and Kafka were not measured.
