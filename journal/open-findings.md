@@ -26,8 +26,7 @@ Seeds are for `simulation/simulate SEED` on commit 2ac64cb5, where 990 of 996 se
 | A job pauses for good at the state limit | Seed 9000110: one restored server has 1.35 MB of state that it cannot evict, with a limit of 0.5 MiB. `status` names the cause |
 | A node's state exceeds its bound | Seed 20131: 6.0 MB in four tasks, with a limit of 1.5 MiB |
 | Two records reach a sink after `flush` has returned | Seed 9000833. A second read has all 218, so nothing is lost. Either timers emitted them and the check races, or `flush` returned early |
-| One mark behind 600,000 waiting records of 1 KB gives no result in 90 s, and no stall cause | Real processes with 512 MiB heaps, on a busy machine. Revision 9acb93c8 passes that case |
-| Clearing a very large map is slow | Its reproduction, which 9acb93c8 passes, had not ended after several minutes on a busy machine |
+| One mark behind 600,000 waiting records of 1 KB gives no result in 90 s, and no stall cause | Real processes with 512 MiB heaps, on a busy and on an idle machine. Revision 9acb93c8 passes that case |
 | A migration fills a heap of 128 MiB, and is rolled back | One run on real processes; the output was exact |
 | Waits of 35 to 94 s on saturated cores, during migrations and repartitionings, or for HTTP behind a Java producer's backlog | Five runs on earlier commits; the longest on 2ac64cb5 was 29 s |
 | After a restart, tasks log the error "the log of jar … is not open", and recover | Real processes |
