@@ -18,7 +18,11 @@ final class TimeTable {
 
   /** One node's increase of each series, and its last values. */
   private record NodeInterval(
-      String nodeId, double seconds, Map<Series, Double> increases, Map<Series, Double> values) {}
+      String nodeId, double seconds, Map<Series, Double> increases, Map<Series, Double> values) {
+    double getRelayedFrameCount() {
+      return increases.getOrDefault(new Series("relayed_frames_total", Map.of()), 0.0);
+    }
+  }
 
   /** The value of each node, in the order of {@link #nodes}. */
   private record Row(String name, double[] values) {
@@ -62,6 +66,27 @@ final class TimeTable {
     if (nodes.isEmpty()) {
       return text.toString();
     }
+    appendLoad();
+    appendPhases();
+    appendRelays();
+    return text.toString();
+  }
+
+  /** Appends the same rows for the nodes that relay at least a tenth as much as the busiest. */
+  private void appendRelays() {
+    double highest = nodes.stream().mapToDouble(NodeInterval::getRelayedFrameCount).max().orElse(0);
+    if (highest > 0) {
+      TimeTable relays = new TimeTable(Map.of(), Map.of(), totalNodeCount);
+      nodes.stream()
+          .filter(node -> node.getRelayedFrameCount() >= highest / 10)
+          .forEach(relays.nodes::add);
+      relays.appendLoad();
+      appendLine("%nThe %d relays alone:", relays.nodes.size());
+      text.append(relays.text);
+    }
+  }
+
+  private void appendLoad() {
     appendHeader("Percent of a core");
     appendRates("thread_cpu_seconds_total", series -> "The node process", 100);
     appendRates("thread_cpu_seconds_total", series -> "Thread " + series.getLabel("thread"), 100);
@@ -70,6 +95,8 @@ final class TimeTable {
     appendRates("network_writes", series -> "Socket writes", 1);
     appendRates("network_reads", series -> "Socket reads", 1);
     appendRates("network_sent_bytes", series -> "Kilobytes sent", 1e-3);
+    appendRates("relayed_frames_total", series -> "Frames relayed", 1);
+    appendRates("relay_timeouts_total", series -> "Receipt timeouts", 1);
     appendRates("journal_syncs_total", series -> "Journal syncs", 1);
     appendRates("journal_written_bytes_total", series -> "Kilobytes written", 1e-3);
     appendRates("checkpoints_total", series -> "Checkpoints", 1);
@@ -84,8 +111,6 @@ final class TimeTable {
             nodes.stream()
                 .mapToDouble(node -> node.values().getOrDefault(connections, 0.0))
                 .toArray()));
-    appendPhases();
-    return text.toString();
   }
 
   private void appendHeader(String unit) {

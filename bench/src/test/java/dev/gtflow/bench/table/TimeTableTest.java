@@ -26,7 +26,9 @@ class TimeTableTest {
         .contains(
             "2 of 4 nodes",
             "| Thread gtflow-main | 30.0 | 50.0 | 50.0 | 50.0 | busy |",
-            "| commit: append | 7 | 100.0 | 4 | 512 | 512 | 512 |");
+            "| commit: append | 7 | 100.0 | 4 | 512 | 512 | 512 |",
+            "The 1 relays alone:",
+            "| Thread gtflow-main | 50.0 | 50.0 | 50.0 | 50.0 | busy |");
   }
 
   private static Scrape createScrape(long seconds, int count, int slowCount) {
@@ -36,6 +38,7 @@ class TimeTableTest {
         List.of(
             "# HELP gtflow_network_received_bytes Bytes received since the node started.",
             "gtflow_network_received_bytes " + count,
+            "gtflow_relayed_frames_total " + slowCount,
             "gtflow_thread_cpu_seconds_total{thread=\"gtflow-main\"} " + count,
             "gtflow_phase_microseconds_total{" + phase + "} " + 700_000.0 * slowCount,
             "gtflow_phases_total{below_ms=\"4\"," + phase + "} " + count,

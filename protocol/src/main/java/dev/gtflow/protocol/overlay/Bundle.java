@@ -12,6 +12,7 @@ import dev.gtflow.protocol.wire.Bytes;
  * @param sequence {@link #NO_SEQUENCE} if the bundle is only a receipt
  * @param receipt the last sequence number of the receiver whose frames the sender has passed on. It
  *     shows that the link works, and not that any frame has reached its target
+ * @param receiptAgeMicros how long ago the bundle {@code receipt} arrived
  * @param isReceiptUrgent whether the sender needs the receipt within {@link
  *     ReceiptTimeouts#URGENT_DELAY_NANOS}
  * @param frames a series of {@link RoutedFrame}s
@@ -23,6 +24,8 @@ record Bundle(
     long historyId,
     long sequence,
     long receipt,
+    long receiptAgeMicros,
+    long wallClockMillis,
     boolean isReceiptUrgent,
     Bytes frames)
     implements Message {

@@ -1,5 +1,6 @@
 package dev.gtflow.protocol.overlay;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.protocol.cluster.NodeInfo;
@@ -36,13 +37,16 @@ final class Link {
     SILENT
   }
 
-  private record SentBundle(long sequence, long dueNanos, boolean isUrgent, Bytes frames) {}
+  private record SentBundle(
+      long sequence, int stage, long sendNanos, long dueNanos, boolean isUrgent, Bytes frames) {}
 
   private final LinkTable table;
   private final NodeInfo neighbor;
   private final Deque<SentBundle> sentBundles = new ArrayDeque<>();
   private Health health = Health.PROMPT;
   private @Nullable WireWriter unsentFrames;
+  private long firstFrameNanos;
+  private int firstFrameStage;
   private int lastBundleBytes = 128;
   private boolean isReceiptUrgent;
   private boolean isQueuedForFlush;
@@ -55,6 +59,7 @@ final class Link {
 
   private long lastReceipt;
   private long receivedSequence;
+  private long receiveNanos;
   private long replyDueNanos = Long.MAX_VALUE;
   private Cancellable replyTimer = Cancellable.NONE;
   private long timeoutDueNanos = Long.MAX_VALUE;
@@ -107,6 +112,8 @@ final class Link {
   void addFrame(RoutedFrame frame, int stage, boolean isTransit) {
     if (unsentFrames == null) {
       unsentFrames = new WireWriter(lastBundleBytes);
+      firstFrameNanos = table.nowNanos();
+      firstFrameStage = stage;
     }
     frame.writeTo(unsentFrames, stage);
     isReceiptUrgent |= frame.targetStartId() != neighbor.startId();
@@ -120,12 +127,15 @@ final class Link {
   /** Takes the receipt of {@code bundle}, and schedules this side's. */
   void handleBundle(Bundle bundle) {
     if (bundle.receipt() > lastReceipt) {
-      handleReceipt(bundle.receipt());
+      handleReceipt(bundle.receipt(), MICROSECONDS.toNanos(bundle.receiptAgeMicros()));
     }
     if (bundle.sequence() == Bundle.NO_SEQUENCE) {
       return;
     }
-    receivedSequence = Math.max(receivedSequence, bundle.sequence());
+    if (bundle.sequence() > receivedSequence) {
+      receivedSequence = bundle.sequence();
+      receiveNanos = table.nowNanos();
+    }
     long delayNanos = ReceiptTimeouts.getDelayNanos(bundle.isReceiptUrgent());
     if (table.nowNanos() + delayNanos < replyDueNanos) {
       replyDueNanos = table.nowNanos() + delayNanos;
@@ -150,7 +160,7 @@ final class Link {
     if (unsentFrames != null) {
       Bytes frames = unsentFrames.toBytes();
       table.addRetainedBytes(frames.length());
-      sentBundles.add(new SentBundle(Bundle.NO_SEQUENCE, 0, false, frames));
+      sentBundles.add(new SentBundle(Bundle.NO_SEQUENCE, 0, 0, 0, false, frames));
       unsentFrames = null;
     }
     List<Bytes> frames = sentBundles.stream().map(SentBundle::frames).toList();
@@ -181,7 +191,16 @@ final class Link {
       lastBundleBytes = Math.max(frames.length(), lastBundleBytes / 2 + 64);
       retainBundle(sequence, frames);
     }
-    table.sendBundle(neighbor, sequence, receivedSequence, isReceiptUrgent, frames);
+    if (unsentFrames != null) {
+      table.getTimers().recordQueueNanos(firstFrameStage, table.nowNanos() - firstFrameNanos);
+    }
+    table.sendBundle(
+        neighbor,
+        sequence,
+        receivedSequence,
+        table.nowNanos() - receiveNanos,
+        isReceiptUrgent,
+        frames);
     unsentFrames = null;
     isReceiptUrgent = false;
     cancelReply();
@@ -195,13 +214,15 @@ final class Link {
     // Frames for a silent neighbor have no other route left.
     Bytes retained = health != Health.SILENT && table.canRetain() ? frames : Bytes.EMPTY;
     table.addRetainedBytes(retained.length());
-    sentBundles.add(new SentBundle(sequence, dueNanos, isReceiptUrgent, retained));
+    sentBundles.add(
+        new SentBundle(
+            sequence, firstFrameStage, table.nowNanos(), dueNanos, isReceiptUrgent, retained));
     if (dueNanos < timeoutDueNanos) {
       startTimeout(dueNanos);
     }
   }
 
-  private void handleReceipt(long receipt) {
+  private void handleReceipt(long receipt, long ageNanos) {
     lastReceipt = receipt;
     boolean isInTime = false;
     long urgentDueNanos = Long.MAX_VALUE;
@@ -209,6 +230,12 @@ final class Link {
       SentBundle confirmed = sentBundles.removeFirst();
       table.addRetainedBytes(-confirmed.frames().length());
       isInTime = true;
+      if (confirmed.sequence() == receipt) {
+        table
+            .getTimers()
+            .recordRoundTripNanos(
+                confirmed.stage(), table.nowNanos() - confirmed.sendNanos() - ageNanos);
+      }
       if (confirmed.isUrgent()) {
         urgentDueNanos = Math.min(urgentDueNanos, confirmed.dueNanos());
       }

@@ -2,6 +2,7 @@ package dev.gtflow.protocol.overlay;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.NodeInfo;
@@ -9,6 +10,7 @@ import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.Network;
+import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.Bytes;
 import io.netty.util.collection.LongObjectHashMap;
@@ -38,6 +40,8 @@ final class LinkTable {
   private static final long MAX_PAUSE_NANOS = MILLISECONDS.toNanos(40);
   private static final long MAX_RETAINED_BYTES = 16 << 20;
 
+  private final Environment environment;
+  private final HopTimers timers;
   private final EventLoop loop;
   private final Network network;
   private final Messenger messenger;
@@ -58,7 +62,10 @@ final class LinkTable {
       Environment environment,
       Messenger messenger,
       ClusterView view,
-      Consumer<Link> timeoutHandler) {
+      Consumer<Link> timeoutHandler,
+      Metrics metrics) {
+    this.environment = environment;
+    timers = new HopTimers(metrics);
     this.messenger = messenger;
     this.view = view;
     this.timeoutHandler = timeoutHandler;
@@ -106,6 +113,14 @@ final class LinkTable {
     return timeouts;
   }
 
+  HopTimers getTimers() {
+    return timers;
+  }
+
+  void recordTransit(Bundle bundle) {
+    timers.recordTransitMillis(environment.getWallClockMillis() - bundle.wallClockMillis());
+  }
+
   long nowNanos() {
     return loop.nowNanos();
   }
@@ -139,7 +154,12 @@ final class LinkTable {
   }
 
   void sendBundle(
-      NodeInfo neighbor, long sequence, long receipt, boolean isReceiptUrgent, Bytes frames) {
+      NodeInfo neighbor,
+      long sequence,
+      long receipt,
+      long receiptAgeNanos,
+      boolean isReceiptUrgent,
+      Bytes frames) {
     messenger.send(
         neighbor.address(),
         new Bundle(
@@ -148,6 +168,8 @@ final class LinkTable {
             historyId,
             sequence,
             receipt,
+            NANOSECONDS.toMicros(receiptAgeNanos),
+            environment.getWallClockMillis(),
             isReceiptUrgent,
             frames));
   }

@@ -83,7 +83,7 @@ public final class Overlay implements FrameRouter {
     this.topology = topology;
     this.silenceListener = silenceListener;
     loop = environment.getMainLoop();
-    links = new LinkTable(environment, messenger, view, this::handleTimeout);
+    links = new LinkTable(environment, messenger, view, this::handleTimeout, metrics);
     selector = new RelaySelector(links);
     localStartId = view.getLocalStartId();
     cells = new CellMap(view, topology);
@@ -189,6 +189,7 @@ public final class Overlay implements FrameRouter {
         || cells.findRunningEntry(localStartId) == null) {
       return;
     }
+    links.recordTransit(bundle);
     links.getLink(neighbor.node).handleBundle(bundle);
     routeFrames(bundle.frames(), 1);
   }

@@ -88,6 +88,8 @@ final class SegmentWriter {
   private final Listener listener;
   private final ReedSolomon code;
   private final PhaseTimer sendTimer;
+  private final PhaseTimer halfTimer;
+  private final PhaseTimer fourFifthsTimer;
   private final PhaseTimer quorumTimer;
   private final Deque<Bytes> waitingEntries = new ArrayDeque<>();
   private final NavigableMap<Long, InFlightEntry> window = new TreeMap<>();
@@ -117,6 +119,8 @@ final class SegmentWriter {
     this.listener = listener;
     code = new ReedSolomon(segment.dataShardCount(), segment.members().size());
     sendTimer = new PhaseTimer(context.metrics(), "append", "encode");
+    halfTimer = new PhaseTimer(context.metrics(), "append", "half of the members");
+    fourFifthsTimer = new PhaseTimer(context.metrics(), "append", "four fifths of the members");
     quorumTimer = new PhaseTimer(context.metrics(), "append", "quorum");
     quorumIndex = segment.firstIndex();
     segment.members().forEach(member -> memberIndexes.put(member.nodeId(), memberIndexes.size()));
@@ -164,6 +168,7 @@ final class SegmentWriter {
     } else if (result.status() == AppendStatus.DURABLE && !entry.confirmedMask.get(memberIndex)) {
       fullMask.clear(memberIndex);
       entry.confirmedMask.set(memberIndex);
+      recordProgress(entry);
       if (entry.index == quorumIndex) {
         silentTickCount = 0;
         advanceQuorumIndex();
@@ -175,6 +180,15 @@ final class SegmentWriter {
     waitingEntries.clear();
     window.clear();
     updateTimer();
+  }
+
+  private void recordProgress(InFlightEntry entry) {
+    int confirmedCount = entry.confirmedMask.cardinality();
+    if (confirmedCount == segment.members().size() / 2) {
+      halfTimer.recordNanos(context.loop().nowNanos() - entry.startNanos);
+    } else if (confirmedCount == segment.members().size() * 4 / 5) {
+      fourFifthsTimer.recordNanos(context.loop().nowNanos() - entry.startNanos);
+    }
   }
 
   private void advanceQuorumIndex() {
