@@ -45,6 +45,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
   private final BlockWriter writer;
   private final SinkHistory history;
   private final Counter recordCounter;
+  private final ReadLease lease;
 
   /** All uncommitted chunks and those in no durable block, and some older ones. */
   private final SinkTail tail = new SinkTail();
@@ -80,6 +81,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     this.blocks = blocks;
     this.history = history;
     this.recordCounter = recordCounter;
+    lease = new ReadLease(loop);
     writer =
         new BlockWriter(
             blocks, loop, () -> settings.get().bufferBytes(), this::evictUncommittedChunks);
@@ -93,6 +95,10 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
       history.restoreUpdate(reader);
     }
     return section;
+  }
+
+  ReadLease getLease() {
+    return lease;
   }
 
   void setCommitListener(Runnable listener) {
@@ -183,9 +189,11 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     rollSealedChunks(settings.get().getMinBlockBytes());
     writer.sendBlocks();
     long endOffset = sealedOffset;
+    Runnable renewLease = lease.prepareRenewal();
     return new CheckpointSection(
         List.of(FORMAT.encode(section), trailer.toBytes()),
         () -> {
+          renewLease.run();
           commitRecords(endOffset, rolledOffset);
           onHistoryDurable.run();
         });
@@ -217,6 +225,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
 
   /** Makes the restored records readable. */
   void finishRestore() {
+    lease.recordTakeover();
     long rolledOffset = writer.getDurableOffset();
     checkpointedRolledOffset = rolledOffset;
     committedRolledOffset = rolledOffset;

@@ -41,11 +41,15 @@ final class SinkReadService {
 
   /**
    * A follower at the end needs no confirmation if its records come from a later checkpoint. One in
-   * flight may have reached its quorum before a takeover.
+   * flight may have reached its quorum before a takeover. Under a lease, no stored record needs
+   * one.
    */
   CompletableFuture<ReadRequest.Response> handleRequest(ReadRequest request) {
     boolean isAtEnd = Math.max(0, request.offset()) == partition.getCommittedOffset();
-    return confirmOwnershipIf(request.confirmsEnd() || !isAtEnd || partition.isCommittingRecords())
+    boolean isLeased =
+        partition.getLease().isValid() && request.offset() <= partition.getCommittedOffset();
+    return confirmOwnershipIf(
+            request.confirmsEnd() || (!isLeased && (!isAtEnd || partition.isCommittingRecords())))
         .thenCompose(unused -> waitForRecords(request))
         .thenCompose(unused -> readRecords(request));
   }
@@ -56,7 +60,8 @@ final class SinkReadService {
             unused -> {
               checkCursor(request.offset(), request.historyId());
               return deleteRecordsBefore(request.offset());
-            });
+            })
+        .thenCompose(unused -> partition.getLease().awaitEarlierLeases());
   }
 
   /** An earlier epoch may have ended before it deleted the blocks of hidden records. */

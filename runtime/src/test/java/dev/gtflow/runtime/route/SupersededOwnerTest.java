@@ -89,6 +89,37 @@ class SupersededOwnerTest {
   }
 
   @Test
+  void returnsNoRecordsUnderItsLeaseOnceATrimIsConfirmed() {
+    cluster.sendLines(cluster.openProducer(ProducerOptions.DEFAULT), createLines(0, 2));
+    SimulatedProcess superseded = cluster.getOwner(0);
+    cluster.isolateNode(superseded);
+    cluster.moveTasks(superseded);
+    cluster.simulator.runFor(Duration.ofMillis(200));
+    cluster.await(
+        callNode(
+            cluster.getOwner(0),
+            new TrimRequest(task, SINK, 2, Optional.empty()),
+            TrimRequest.Response.class));
+
+    ReadRequest request = new ReadRequest(task, SINK, 0, Optional.empty(), 1_000, false, 0, false);
+
+    assertThat(cluster.awaitErrorCode(callNode(superseded, request, ReadRequest.Response.class)))
+        .isEqualTo(RequestException.UNAVAILABLE);
+  }
+
+  @Test
+  void ownerWithARecentCheckpointReturnsRecordsWithoutAConfirmation() {
+    cluster.sendLines(cluster.openProducer(ProducerOptions.DEFAULT), createLines(0, 2));
+    cluster.logs.blockConfirmations(new CompletableFuture<>());
+
+    ReadRequest request = new ReadRequest(task, SINK, 0, Optional.empty(), 1_000, false, 0, false);
+
+    assertThat(cluster.await(callNode(cluster.getOwner(0), request, ReadRequest.Response.class)))
+        .isInstanceOfSatisfying(
+            ReadRequest.Response.class, response -> assertThat(response.chunks()).isNotEmpty());
+  }
+
+  @Test
   void retainsNoFurtherRetriesWithoutAQuorum() {
     cluster.sendLines(cluster.openProducer(ProducerOptions.DEFAULT), createLines(0, 10));
     CompletableFuture<Void> quorum = new CompletableFuture<>();
