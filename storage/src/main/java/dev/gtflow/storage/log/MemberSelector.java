@@ -228,7 +228,9 @@ final class MemberSelector {
 
   Segment createSegment(SegmentId id, long firstIndex, List<Member> members) {
     StripeShape shape =
-        StripeShape.of(members.size(), getTolerance(), id.log().kind() != LogId.Kind.CHECKPOINT);
+        id.log().kind() == LogId.Kind.CHECKPOINT
+            ? StripeShape.ofCheckpoints(members.size(), getTolerance())
+            : StripeShape.of(members.size(), getTolerance(), /* isBulky= */ true);
     return new Segment(id, firstIndex, members, shape.dataShardCount(), shape.writeQuorum());
   }
 

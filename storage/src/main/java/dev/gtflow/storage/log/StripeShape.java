@@ -8,6 +8,7 @@ import dev.gtflow.protocol.cluster.StripeGroups;
  */
 record StripeShape(int memberCount, int dataShardCount, int writeQuorum) {
   private static final int MEMBERS_PER_SPARE = 16;
+  private static final int SPARE_PERCENT = Integer.getInteger("gtflow.sparePercent", 60);
   static final int MAX_BULKY_COPY_COUNT = 3;
 
   /**
@@ -27,6 +28,21 @@ record StripeShape(int memberCount, int dataShardCount, int writeQuorum) {
     return new StripeShape(memberCount, writeQuorum - tolerance, writeQuorum);
   }
 
+  /**
+   * Returns the shape of a checkpoint log. A wide one spares up to a fifth of its members, since
+   * each slow relay delays a cell of them. That halves k, which costs little: checkpoints are
+   * small, and soon trimmed. See journal/stripe-spares.md.
+   */
+  static StripeShape ofCheckpoints(int memberCount, int tolerance) {
+    StripeShape compact = of(memberCount, tolerance, /* isBulky= */ false);
+    if (memberCount < StripeGroups.BASE_MAX_WIDTH) {
+      return compact;
+    }
+    int spareCount = Math.min(memberCount / 4, (memberCount - tolerance) * SPARE_PERCENT / 100);
+    int writeQuorum = Math.min(compact.writeQuorum(), memberCount - spareCount);
+    return new StripeShape(memberCount, writeQuorum - tolerance, writeQuorum);
+  }
+
   static boolean isWide(Segment segment) {
     return segment.members().size() >= StripeGroups.BASE_MAX_WIDTH;
   }
@@ -35,6 +51,10 @@ record StripeShape(int memberCount, int dataShardCount, int writeQuorum) {
    * Returns how many members a seal or a read does not await. Among hundreds, one is always late.
    */
   static int countStragglers(Segment segment) {
-    return isWide(segment) ? segment.members().size() / MEMBERS_PER_SPARE : 0;
+    return isWide(segment)
+        ? Math.max(
+            segment.members().size() / MEMBERS_PER_SPARE,
+            segment.members().size() - segment.writeQuorum())
+        : 0;
   }
 }
