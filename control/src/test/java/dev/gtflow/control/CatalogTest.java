@@ -13,6 +13,9 @@ import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.range.HashRange;
+import dev.gtflow.protocol.range.RangeMap;
+import dev.gtflow.protocol.range.RangeStep;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.NetworkFaults;
 import java.time.Duration;
@@ -103,6 +106,78 @@ class CatalogTest {
     assertRefused(logs.publishSegments(log, 1, 1, List.of()), LogCatalog.STALE_EPOCH, "epoch 1");
     assertThat(logs.getSegmentList(log)).isEqualTo(segmentList);
     assertThat(cluster.getLeader().countStaleEpochs()).isEqualTo(1);
+  }
+
+  @Test
+  void sealedLogTaskOwnsAndFencesTheLogsOfAFinishedParent() {
+    JobInfo job = cluster.createJob("job", 4);
+    TaskAssignment parent = worker.getView().getLocalAssignments().iterator().next();
+    int partition = parent.task().partition();
+    LogId log = new LogId(parent.task(), LogId.Kind.CHECKPOINT);
+    cluster.awaitResult(TestCluster.publishSegments(worker, parent, cluster.nodes.subList(0, 3)));
+
+    applySteps(
+        job,
+        createSplit(job, partition),
+        new RangeStep.Switch(partition),
+        new RangeStep.Start(partition),
+        new RangeStep.FinishParent(partition));
+    // The update has the layout from before the split.
+    cluster.awaitResult(jobs.updateJob(job, true));
+
+    JobInfo changed = worker.getView().findJob("job").orElseThrow();
+    assertThat(changed.listTasks()).hasSize(6).doesNotContain(parent.task());
+    assertThat(cluster.listEpochs(changed)).containsOnly(2L);
+    assertThat(worker.getView().findAssignment(parent.task()).orElseThrow().epoch()).isEqualTo(3);
+    assertRefused(logs.publishSegments(log, 2, 1, List.of()), LogCatalog.STALE_EPOCH, "epoch 2");
+    cluster.awaitResult(logs.publishSegments(log, 3, 1, List.of()));
+    assertThat(logs.isDeleted(log)).isFalse();
+
+    applySteps(job, new RangeStep.DeleteSealed(partition, Map.of()));
+
+    assertThat(logs.isDeleted(log)).isTrue();
+    assertThat(logs.getSegmentLists()).isEmpty();
+  }
+
+  @Test
+  void refusesRangeStepsWithoutTheirPreconditions() {
+    JobInfo job = cluster.createJob("job", 4);
+    RangeMap map = job.getRangeMap(0);
+    assertStepRefused(
+        job, RangeStep.Begin.createMerge(map.getEntry(0), map.getEntry(2)), "not adjacent");
+    assertStepRefused(
+        job, new RangeStep.Begin(List.of(0), List.of(HashRange.FULL)), "must start at");
+    applySteps(job, createSplit(job, 0));
+    assertStepRefused(job, createSplit(job, 0), "another change replaces");
+    assertRefused(
+        jobs.updateJob(job.withContent(JobState.QUIESCING, job.groups(), Bytes.EMPTY), false),
+        JobCatalog.RANGES_CHANGING,
+        "is splitting or merging");
+    applySteps(job, new RangeStep.Abort(0), createSplit(job, 0), new RangeStep.Switch(0));
+    assertThat(logs.isDeleted(new LogId(new TaskId(job.id(), 0, 4), LogId.Kind.CHECKPOINT)))
+        .isTrue();
+    assertStepRefused(job, new RangeStep.Abort(0), "no change in phase PREPARING");
+    assertStepRefused(job, createSplit(job, 6), "has not started");
+    applySteps(job, new RangeStep.Start(0));
+    applySteps(job, createSplit(job, 6), new RangeStep.Switch(6), new RangeStep.Start(6));
+    assertStepRefused(
+        job, new RangeStep.FinishParent(6), "a parent of partition 6 has not finished");
+  }
+
+  private RangeStep createSplit(JobInfo job, int partition) {
+    RangeMap.Entry parent =
+        worker.getView().findJob(job.id()).orElseThrow().getRangeMap(0).getEntry(partition);
+    return RangeStep.Begin.createSplit(parent, (parent.range().start() + parent.range().end()) / 2);
+  }
+
+  private void applySteps(JobInfo job, RangeStep... steps) {
+    for (RangeStep step : steps) {
+      cluster.awaitResult(jobs.changeRanges(job.id(), 0, step));
+    }
+  }
+
+  private void assertStepRefused(JobInfo job, RangeStep step, String expectedText) {
+    assertRefused(jobs.changeRanges(job.id(), 0, step), JobCatalog.RANGE_CONFLICT, expectedText);
   }
 
   @Test

@@ -15,7 +15,11 @@ final class MetadataAgreement {
   void checkReplica(SimulatedNode node) {
     ClusterView view = node.getView();
     for (JobInfo job : view.getJobs()) {
-      checkValue(node, "job " + job.id(), job.version(), job);
+      checkValue(
+          node,
+          "job " + job.id() + " at layout revision " + job.sumLayoutRevisions(),
+          job.version(),
+          job);
       for (TaskId task : job.listTasks()) {
         view.findAssignment(task).ifPresent(owner -> checkValue(node, task, owner.epoch(), owner));
       }

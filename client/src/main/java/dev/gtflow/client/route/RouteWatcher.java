@@ -13,6 +13,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.range.RangeLayout;
 import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.route.JobRoutes;
@@ -76,7 +77,7 @@ public final class RouteWatcher {
   private RouteVersion version = RouteVersion.NONE;
   private Map<TaskId, JobRoutes.Owner> owners = Map.of();
   private Map<Integer, Integer> taskCounts = Map.of();
-  private Map<Integer, RangeMap> rangeMaps = Map.of();
+  private Map<Integer, RangeLayout> layouts = Map.of();
   private @Nullable ProxySelector proxySelector;
   private @Nullable JobEndpoints endpoints;
   private @Nullable RequestException failure;
@@ -224,7 +225,11 @@ public final class RouteWatcher {
 
   /** Returns the hash ranges of one generation of a source or sink. */
   public RangeMap getRangeMap(int groupId) {
-    return requireNonNull(rangeMaps.get(groupId), "the routes have no range map of this groupId");
+    return getLayout(groupId).map();
+  }
+
+  public RangeLayout getLayout(int groupId) {
+    return requireNonNull(layouts.get(groupId), "the routes have no layout of this groupId");
   }
 
   public int countTasks(int groupId) {
@@ -504,7 +509,7 @@ public final class RouteWatcher {
     }
     version = routes.version();
     owners = routes.owners();
-    rangeMaps = routes.rangeMaps();
+    layouts = routes.layouts();
     taskCounts =
         owners.keySet().stream()
             .collect(Collectors.toMap(TaskId::groupId, task -> 1, Integer::sum));

@@ -15,6 +15,7 @@ import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.cluster.SegmentList;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.range.RangeStep;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.List;
 import java.util.Map;
@@ -66,15 +67,22 @@ public final class Catalogs implements LogCatalog, JobCatalog, NodeCatalog {
   @Override
   public CompletableFuture<JobInfo> updateJob(JobInfo job, boolean restartTasks) {
     return client
-        .submitChange(new Change.UpdateJob(job, restartTasks, Optional.empty()))
+        .submitChange(new Change.UpdateJob(removeLayouts(job), restartTasks, Optional.empty()))
         .thenApply(outcome -> job.withNextVersion());
   }
 
   @Override
   public CompletableFuture<JobInfo> updateUnmovedJob(JobInfo job, long expectedEpochSum) {
     return client
-        .submitChange(new Change.UpdateJob(job, true, Optional.of(expectedEpochSum)))
+        .submitChange(new Change.UpdateJob(removeLayouts(job), true, Optional.of(expectedEpochSum)))
         .thenApply(outcome -> job.withNextVersion());
+  }
+
+  @Override
+  public CompletableFuture<Void> changeRanges(long jobId, int groupId, RangeStep step) {
+    return client
+        .submitChange(new Change.ChangeRanges(jobId, groupId, step))
+        .thenAccept(outcome -> {});
   }
 
   @Override
@@ -130,6 +138,20 @@ public final class Catalogs implements LogCatalog, JobCatalog, NodeCatalog {
     int level =
         replica.getNodes().stream().mapToInt(node -> node.profile().formatLevel()).max().orElse(0);
     return client.submitChange(new Change.RaiseFeatureLevel(level)).thenAccept(outcome -> {});
+  }
+
+  /** An update keeps the stored layouts of existing groups, so they need not fit in a proposal. */
+  private JobInfo removeLayouts(JobInfo job) {
+    Optional<JobInfo> stored = replica.findJob(job.id());
+    List<TaskGroup> groups =
+        job.groups().stream()
+            .map(
+                group ->
+                    stored.flatMap(old -> old.findGroup(group.id())).isPresent()
+                        ? new TaskGroup(group.id(), group.kind(), group.partitionCount())
+                        : group)
+            .toList();
+    return job.withContent(job.state(), groups, job.definition());
   }
 
   private boolean hasDrainEnded(String nodeId) {

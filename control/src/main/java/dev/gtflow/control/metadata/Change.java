@@ -7,6 +7,7 @@ import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.range.RangeStep;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.Since;
@@ -25,6 +26,10 @@ public sealed interface Change {
   @Tag(5)
   record UpdateJob(JobInfo job, boolean restartTasks, Optional<Long> expectedEpochSum)
       implements Change {}
+
+  /** See {@code JobCatalog.changeRanges}. */
+  @Tag(50)
+  record ChangeRanges(long jobId, int groupId, RangeStep step) implements Change {}
 
   /** See {@code JobCatalog.deleteJob}. */
   @Tag(1)

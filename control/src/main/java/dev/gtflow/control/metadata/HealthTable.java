@@ -121,8 +121,8 @@ public final class HealthTable {
 
   void removeObsoleteEntries(NodeTable nodes, JobTable jobs) {
     slowNodes.keySet().removeIf(nodeId -> nodes.findNode(nodeId).isEmpty());
-    stateBytes.keySet().removeIf(jobs::isDeleted);
-    failures.keySet().removeIf(jobs::isDeleted);
-    suspensionCauses.keySet().removeIf(jobs::isDeleted);
+    stateBytes.keySet().removeIf(jobs::hasEnded);
+    failures.keySet().removeIf(jobs::hasEnded);
+    suspensionCauses.keySet().removeIf(jobs::hasEnded);
   }
 }

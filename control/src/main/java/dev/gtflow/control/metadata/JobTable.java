@@ -3,6 +3,7 @@ package dev.gtflow.control.metadata;
 import dev.gtflow.protocol.cluster.ClockReading;
 import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.LogCatalog;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.NodeInfo;
@@ -10,8 +11,11 @@ import dev.gtflow.protocol.cluster.SegmentList;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.range.RangeLayout;
+import dev.gtflow.protocol.range.RangeStep;
 import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.Since;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -105,8 +109,23 @@ public final class JobTable {
     return Collections.unmodifiableCollection(assignments.values());
   }
 
+  /** Returns the owner of a task, or that of a finished task's logs. */
   public Optional<TaskAssignment> findAssignment(TaskId task) {
-    return Optional.ofNullable(assignments.get(task));
+    TaskAssignment assignment = assignments.get(task);
+    return assignment != null
+        ? Optional.of(assignment)
+        : findJob(task.jobId()).flatMap(job -> findSealedAssignment(job, task));
+  }
+
+  private Optional<TaskAssignment> findSealedAssignment(JobInfo job, TaskId task) {
+    TaskAssignment owner = assignments.get(job.getSealedLogTask());
+    return owner == null
+        ? Optional.empty()
+        : job.findSealedRange(task)
+            .map(
+                range ->
+                    new TaskAssignment(
+                        task, owner.nodeId(), owner.startId(), range.lastEpoch() + owner.epoch()));
   }
 
   /** Counts the tasks assigned to any run of the node. */
@@ -119,15 +138,29 @@ public final class JobTable {
     return segmentLists.getSegmentLists();
   }
 
-  /** Returns whether the task's job or group once existed and was deleted. */
+  /** Returns whether the task once existed, and was deleted with its logs. */
   public boolean isDeleted(TaskId task) {
     JobRecord job = jobs.get(task.jobId());
-    return job == null ? task.jobId() < nextJobId : job.isDeleted(task.groupId());
+    if (job == null) {
+      return task.jobId() < nextJobId;
+    }
+    return job.isDeleted(task.groupId())
+        || job.info()
+            .findGroup(task.groupId())
+            .flatMap(TaskGroup::changedLayout)
+            .filter(layout -> layout.isDeleted(task.partition()))
+            .isPresent();
+  }
+
+  /** Returns whether the task has finished or was deleted. */
+  public boolean hasEnded(TaskId task) {
+    return isDeleted(task)
+        || findJob(task.jobId()).flatMap(job -> job.findSealedRange(task)).isPresent();
   }
 
   void assignTask(TaskId task, NodeInfo owner) {
     TaskAssignment previous = assignments.get(task);
-    if (!isDeleted(task)) {
+    if (!hasEnded(task)) {
       long epoch = previous == null ? 1 : previous.epoch() + 1;
       assignments.put(task, new TaskAssignment(task, owner.id(), owner.startId(), epoch));
     }
@@ -168,13 +201,17 @@ public final class JobTable {
       return Outcome.createFailure(
           JobCatalog.TASK_MOVED, "a task of job \"" + job.name() + "\" has a new epoch");
     }
+    if (job.state() != JobState.RUNNING && current.info().isChangingRanges()) {
+      return Outcome.createFailure(
+          JobCatalog.RANGES_CHANGING, "job \"" + job.name() + "\" is splitting or merging tasks");
+    }
+    JobInfo updated = keepLayouts(job, current.info()).withNextVersion();
     List<DeletedGroups> deletedGroups = current.deletedGroups();
     for (TaskGroup group : current.info().groups()) {
-      if (!job.groups().contains(group)) {
+      if (!updated.groups().contains(group)) {
         deletedGroups = DeletedGroups.addGroup(deletedGroups, group);
       }
     }
-    JobInfo updated = job.withNextVersion();
     Outcome outcome = putJob(new JobRecord(updated, current.deletedGroupIds(), deletedGroups));
     if (outcome.isSuccess()) {
       dropDeletedTasks();
@@ -183,6 +220,70 @@ public final class JobTable {
       }
     }
     return outcome;
+  }
+
+  /** Layouts change without the job's version, so those of an update may be outdated. */
+  private static JobInfo keepLayouts(JobInfo update, JobInfo stored) {
+    List<TaskGroup> groups = new ArrayList<>(update.groups());
+    groups.replaceAll(
+        group ->
+            stored
+                .findGroup(group.id())
+                .filter(old -> old.changedLayout().isPresent())
+                .orElse(group));
+    if (stored.groups().contains(TaskGroup.SEALED_LOGS)
+        && !groups.contains(TaskGroup.SEALED_LOGS)) {
+      groups.add(TaskGroup.SEALED_LOGS);
+    }
+    return update.withContent(update.state(), List.copyOf(groups), update.definition());
+  }
+
+  Outcome changeRanges(Change.ChangeRanges change) {
+    JobRecord current = jobs.get(change.jobId());
+    TaskGroup group =
+        current == null ? null : current.info().findGroup(change.groupId()).orElse(null);
+    if (current == null || group == null || group.kind() != TaskGroup.Kind.CHAIN) {
+      return refuseStep(change, "the group does not exist, or is no chain");
+    }
+    JobInfo job = current.info();
+    if (change.step() instanceof RangeStep.Begin && job.state() != JobState.RUNNING) {
+      return refuseStep(change, "the job is " + job.state());
+    }
+    RangeLayout layout;
+    try {
+      layout =
+          group
+              .getLayout()
+              .applyStep(
+                  change.step(),
+                  partition ->
+                      findAssignment(new TaskId(job.id(), group.id(), partition))
+                          .map(TaskAssignment::epoch)
+                          .orElse(0L));
+    } catch (IllegalArgumentException e) {
+      return refuseStep(change, String.valueOf(e.getMessage()));
+    }
+    List<TaskGroup> groups = new ArrayList<>(job.groups());
+    groups.set(groups.indexOf(group), group.withLayout(layout));
+    if (!layout.sealedRanges().isEmpty() && !groups.contains(TaskGroup.SEALED_LOGS)) {
+      groups.add(TaskGroup.SEALED_LOGS);
+    }
+    JobRecord changed =
+        new JobRecord(
+            job.withContent(job.state(), List.copyOf(groups), job.definition()),
+            current.deletedGroupIds(),
+            current.deletedGroups());
+    if (change.step() instanceof RangeStep.Begin) {
+      return putJob(changed);
+    }
+    // No limit may refuse the later steps, since a closed parent cannot resume.
+    jobs.put(job.id(), changed);
+    dropDeletedTasks();
+    return Outcome.SUCCESS;
+  }
+
+  private static Outcome refuseStep(Change.ChangeRanges change, String reason) {
+    return Outcome.createFailure(JobCatalog.RANGE_CONFLICT, change + " is refused: " + reason);
   }
 
   Outcome deleteJob(Change.DeleteJob change) {
@@ -223,8 +324,7 @@ public final class JobTable {
   }
 
   public boolean isCurrentEpoch(TaskId task, long epoch) {
-    TaskAssignment assignment = assignments.get(task);
-    return assignment != null && assignment.epoch() == epoch;
+    return findAssignment(task).filter(assignment -> assignment.epoch() == epoch).isPresent();
   }
 
   private void raiseEpoch(TaskId task) {
@@ -235,7 +335,7 @@ public final class JobTable {
   }
 
   private void dropDeletedTasks() {
-    assignments.keySet().removeIf(this::isDeleted);
+    assignments.keySet().removeIf(this::hasEnded);
     segmentLists.removeLogs(log -> isDeleted(log.task()));
   }
 
@@ -250,6 +350,7 @@ public final class JobTable {
     for (TaskGroup group : job.groups()) {
       boolean isReused =
           !oldGroups.contains(group)
+              && group.changedLayout().isEmpty()
               && candidate.deletedGroups().stream().anyMatch(range -> range.contains(group.id()));
       if (isReused || !usedGroupIds.add(group.id()) || group.partitionCount() < 1) {
         return refuseJob(job, "needs an unused identifier and at least 1 partition for " + group);
@@ -260,7 +361,7 @@ public final class JobTable {
     long taskCount = 0;
     long definitionBytes = 0;
     for (JobRecord other : resulting.values()) {
-      taskCount += other.info().groups().stream().mapToLong(TaskGroup::partitionCount).sum();
+      taskCount += other.info().groups().stream().mapToLong(TaskGroup::countTasks).sum();
       // An unfinished change at most doubles a definition, and must not be refused for that.
       definitionBytes +=
           other.info().definition().length() / (other.info().state().isReconfiguring() ? 2 : 1);

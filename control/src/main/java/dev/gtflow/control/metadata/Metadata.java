@@ -316,6 +316,10 @@ public final class Metadata {
         update.job().listTasks().forEach(health::resumeTask);
       }
       return outcome;
+    } else if (change instanceof Change.ChangeRanges ranges) {
+      Outcome outcome = jobs.changeRanges(ranges);
+      health.removeObsoleteEntries(nodes, jobs);
+      return outcome;
     } else if (change instanceof Change.SuspendTask suspension) {
       return jobs.isCurrentEpoch(suspension.task(), suspension.epoch())
           ? health.suspendTask(suspension)

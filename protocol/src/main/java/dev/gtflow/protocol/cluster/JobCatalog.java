@@ -1,5 +1,6 @@
 package dev.gtflow.protocol.cluster;
 
+import dev.gtflow.protocol.range.RangeStep;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +17,12 @@ public interface JobCatalog {
   /** Error code of {@link #updateUnmovedJob}. */
   String TASK_MOVED = "task_moved";
 
+  /** Error code: a job keeps running until the children of its splits and merges have started. */
+  String RANGES_CHANGING = "ranges_changing";
+
+  /** Error code: the precondition of a {@link RangeStep} does not hold, or no longer does. */
+  String RANGE_CONFLICT = "range_conflict";
+
   /**
    * Creates a job with a new identifier, and assigns its tasks. It is a conflict if a job has been
    * created that the local view does not show yet, even one that has been deleted again.
@@ -25,7 +32,7 @@ public interface JobCatalog {
 
   /**
    * Replaces the job that has the identifier and version of {@code job}. New groups are assigned;
-   * omitted groups are deleted with their logs.
+   * omitted groups are deleted with their logs. The others keep their stored layouts.
    *
    * @param restartTasks whether every remaining task gets a new epoch in the same commit
    */
@@ -36,6 +43,12 @@ public interface JobCatalog {
    * expectedEpochSum}.
    */
   CompletableFuture<JobInfo> updateUnmovedJob(JobInfo job, long expectedEpochSum);
+
+  /**
+   * Changes the layout of a group. New tasks are assigned. Neither the job's version nor any epoch
+   * changes.
+   */
+  CompletableFuture<Void> changeRanges(long jobId, int groupId, RangeStep step);
 
   /** Deletes the job and its logs, if it exists. */
   CompletableFuture<Void> deleteJob(long jobId);

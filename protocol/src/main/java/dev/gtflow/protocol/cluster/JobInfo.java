@@ -1,6 +1,8 @@
 package dev.gtflow.protocol.cluster;
 
+import dev.gtflow.protocol.range.RangeLayout;
 import dev.gtflow.protocol.range.RangeMap;
+import dev.gtflow.protocol.range.SealedRange;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.List;
 import java.util.Optional;
@@ -9,7 +11,7 @@ import java.util.function.Function;
 /**
  * A deployed job.
  *
- * @param version starts at 1 and rises with every change
+ * @param version starts at 1 and rises with every change, except those of a group's layout
  * @param definition the encoded plan and parameters, which the controller does not interpret
  */
 public record JobInfo(
@@ -19,12 +21,44 @@ public record JobInfo(
     return groups.stream().flatMap(group -> group.listTasks(id).stream()).toList();
   }
 
+  /** Returns the finished tasks whose logs {@link #getSealedLogTask} owns. */
+  public List<TaskId> listSealedTasks() {
+    return groups.stream().flatMap(group -> group.listSealedTasks(id).stream()).toList();
+  }
+
+  public TaskId getSealedLogTask() {
+    return new TaskId(id, TaskGroup.SEALED_LOGS.id(), 0);
+  }
+
+  public Optional<SealedRange> findSealedRange(TaskId task) {
+    return findGroup(task.groupId())
+        .flatMap(TaskGroup::changedLayout)
+        .map(layout -> layout.sealedRanges().get(task.partition()));
+  }
+
+  public Optional<TaskGroup> findGroup(int groupId) {
+    return groups.stream().filter(group -> group.id() == groupId).findAny();
+  }
+
+  public TaskGroup getGroup(int groupId) {
+    return findGroup(groupId)
+        .orElseThrow(() -> new IllegalArgumentException("job " + id + " has no group " + groupId));
+  }
+
   public RangeMap getRangeMap(int groupId) {
+    return getGroup(groupId).getRangeMap();
+  }
+
+  public boolean isChangingRanges() {
+    return groups.stream().anyMatch(TaskGroup::isChangingRanges);
+  }
+
+  /** Returns a number that rises with each change of a layout, while {@link #version} stays. */
+  public long sumLayoutRevisions() {
     return groups.stream()
-        .filter(group -> group.id() == groupId)
-        .findAny()
-        .orElseThrow(() -> new IllegalArgumentException("job " + id + " has no group " + groupId))
-        .getRangeMap();
+        .flatMap(group -> group.changedLayout().stream())
+        .mapToLong(RangeLayout::revision)
+        .sum();
   }
 
   /** Adds the epochs of all tasks. */

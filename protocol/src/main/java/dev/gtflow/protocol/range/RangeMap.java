@@ -1,8 +1,10 @@
 package dev.gtflow.protocol.range;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -48,65 +50,58 @@ public record RangeMap(long version, List<Entry> entries) {
   }
 
   public HashRange getRange(int partition) {
-    return entries.get(getIndex(partition)).range();
+    return getEntry(partition).range();
   }
 
-  /** Returns the partitions that own any hash of {@code range}, in hash order. */
-  public List<Integer> listOverlaps(HashRange range) {
-    return entries.stream()
-        .filter(entry -> entry.range().overlaps(range))
-        .map(Entry::partition)
-        .toList();
-  }
-
-  /** Replaces a task by two, of which the second starts at {@code splitHash}. */
-  public RangeMap splitRange(int partition, long splitHash) {
-    HashRange range = getRange(partition);
-    return replaceEntries(
-        getIndex(partition),
-        1,
-        List.of(new HashRange(range.start(), splitHash), new HashRange(splitHash, range.end())));
-  }
-
-  /** Replaces a task and the one after it in hash order by one. */
-  public RangeMap mergeRanges(int firstPartition) {
-    int index = getIndex(firstPartition);
-    if (index == entries.size() - 1) {
-      throw new IllegalArgumentException("partition " + firstPartition + " has the last range");
-    }
-    return replaceEntries(
-        index,
-        2,
-        List.of(
-            new HashRange(
-                entries.get(index).range().start(), entries.get(index + 1).range().end())));
-  }
-
-  /** Children take the highest numbers, so the entries always hold the highest one ever used. */
-  private RangeMap replaceEntries(int index, int count, List<HashRange> childRanges) {
-    int partition = entries.stream().mapToInt(Entry::partition).max().orElseThrow();
-    List<Entry> result = new ArrayList<>(entries);
-    List<Entry> replaced = result.subList(index, index + count);
-    List<Integer> parents = replaced.stream().map(Entry::partition).toList();
-    replaced.clear();
-    for (HashRange range : childRanges) {
-      replaced.add(new Entry(++partition, range, parents));
-    }
-    return new RangeMap(version + 1, List.copyOf(result));
-  }
-
-  private int getIndex(int partition) {
-    if (partition >= 0
-        && partition < entries.size()
-        && entries.get(partition).partition() == partition) {
-      return partition;
-    }
-    return IntStream.range(0, entries.size())
-        .filter(index -> entries.get(index).partition() == partition)
-        .findAny()
+  public Entry getEntry(int partition) {
+    return findEntry(partition)
         .orElseThrow(
             () ->
                 new IllegalArgumentException(
                     "version " + version + " of the range map has no partition " + partition));
+  }
+
+  public Optional<Entry> findEntry(int partition) {
+    if (partition >= 0
+        && partition < entries.size()
+        && entries.get(partition).partition() == partition) {
+      return Optional.of(entries.get(partition));
+    }
+    return entries.stream().filter(entry -> entry.partition() == partition).findAny();
+  }
+
+  /** Returns the partitions that own any hash of {@code range}, in hash order. */
+  public List<Integer> listOverlaps(HashRange range) {
+    return listOverlaps(entries, range);
+  }
+
+  /** Returns the next version, in which {@code children} replace the adjacent {@code parents}. */
+  RangeMap replaceEntries(List<Entry> parents, List<Entry> children) {
+    int index = Collections.indexOfSubList(entries, parents);
+    if (index < 0) {
+      throw new IllegalArgumentException(parents + " are not adjacent, or not in hash order");
+    }
+    List<Entry> result = new ArrayList<>(entries);
+    result.subList(index, index + parents.size()).clear();
+    result.addAll(index, children);
+    return new RangeMap(version + 1, List.copyOf(result));
+  }
+
+  /** Numbers the ranges from {@code firstPartition}. Each names the parents that it overlaps. */
+  static List<Entry> createChildren(
+      List<Entry> parents, List<HashRange> childRanges, int firstPartition) {
+    List<Entry> children = new ArrayList<>();
+    for (HashRange range : childRanges) {
+      children.add(
+          new Entry(firstPartition + children.size(), range, listOverlaps(parents, range)));
+    }
+    return List.copyOf(children);
+  }
+
+  private static List<Integer> listOverlaps(List<Entry> candidates, HashRange range) {
+    return candidates.stream()
+        .filter(entry -> entry.range().overlaps(range))
+        .map(Entry::partition)
+        .toList();
   }
 }

@@ -3,13 +3,15 @@ package dev.gtflow.protocol.route;
 import java.util.Comparator;
 
 /** Orders the route tables of one job name, whichever nodes they come from. */
-public record RouteVersion(long clusterId, long jobId, long jobVersion, long epochSum) {
+public record RouteVersion(
+    long clusterId, long jobId, long jobVersion, long layoutRevisionSum, long epochSum) {
   /** Older than any table. */
-  public static final RouteVersion NONE = new RouteVersion(0, -1, 0, 0);
+  public static final RouteVersion NONE = new RouteVersion(0, -1, 0, 0, 0);
 
   private static final Comparator<RouteVersion> ORDER =
       Comparator.comparingLong(RouteVersion::jobId)
           .thenComparingLong(RouteVersion::jobVersion)
+          .thenComparingLong(RouteVersion::layoutRevisionSum)
           .thenComparingLong(RouteVersion::epochSum);
 
   /** Also true for another cluster's table, so that a client notices a rebuilt cluster. */

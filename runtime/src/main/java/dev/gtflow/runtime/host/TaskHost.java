@@ -199,7 +199,9 @@ public final class TaskHost {
     JobInfo job = services.cluster().findJob(task.jobId()).orElseThrow();
     TaskGroup group =
         job.groups().stream().filter(each -> each.id() == task.groupId()).findFirst().orElseThrow();
-    if (group.kind() == TaskGroup.Kind.ARTIFACT || job.state() == JobState.DEPLOYING) {
+    if (group.kind() == TaskGroup.Kind.ARTIFACT
+        || group.kind() == TaskGroup.Kind.SEALED_LOGS
+        || job.state() == JobState.DEPLOYING) {
       return Optional.empty();
     }
     return Optional.of(TaskSpec.create(task, epoch, job, group, settings));

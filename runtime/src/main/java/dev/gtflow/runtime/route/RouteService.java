@@ -14,7 +14,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.protocol.range.RangeMap;
+import dev.gtflow.protocol.range.RangeLayout;
 import dev.gtflow.protocol.route.JobRoutes;
 import dev.gtflow.protocol.route.RouteRequest;
 import dev.gtflow.protocol.route.RouteVersion;
@@ -225,7 +225,8 @@ public final class RouteService {
   private JobRoutes createRoutes(JobInfo job) {
     Map<TaskId, JobRoutes.Owner> owners = new LinkedHashMap<>();
     long epochSum = 0;
-    for (TaskId task : job.listTasks()) {
+    for (TaskId task :
+        Stream.concat(job.listTasks().stream(), job.listSealedTasks().stream()).toList()) {
       long epoch = cluster.findAssignment(task).map(TaskAssignment::epoch).orElse(0L);
       epochSum += epoch;
       // Clients partition by this table, so it lists every task. This node refuses for a missing
@@ -234,13 +235,16 @@ public final class RouteService {
       owners.put(task, new JobRoutes.Owner(address, epoch));
     }
     JobEndpoints endpoints = describeEndpoints(job);
-    Map<Integer, RangeMap> rangeMaps = new TreeMap<>();
+    Map<Integer, RangeLayout> layouts = new TreeMap<>();
     Stream.concat(endpoints.sources().stream(), endpoints.sinks().stream())
         .flatMap(endpoint -> endpoint.generations().stream())
-        .forEach(generation -> rangeMaps.computeIfAbsent(generation.groupId(), job::getRangeMap));
+        .forEach(
+            generation ->
+                layouts.computeIfAbsent(generation.groupId(), id -> job.getGroup(id).getLayout()));
     RouteVersion version =
-        new RouteVersion(cluster.getClusterId(), job.id(), job.version(), epochSum);
+        new RouteVersion(
+            cluster.getClusterId(), job.id(), job.version(), job.sumLayoutRevisions(), epochSum);
     return new JobRoutes(
-        version, WireFormat.of(JobEndpoints.class).encode(endpoints), owners, rangeMaps);
+        version, WireFormat.of(JobEndpoints.class).encode(endpoints), owners, layouts);
   }
 }

@@ -74,7 +74,7 @@ public record TaskSpec(
   }
 
   public HashRange getHashRange() {
-    return group.getRangeMap().getRange(id.partition());
+    return group.getLayout().getRange(id.partition());
   }
 
   public String getLoopName() {

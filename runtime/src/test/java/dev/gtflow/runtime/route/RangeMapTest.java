@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.protocol.range.HashRange;
+import dev.gtflow.protocol.range.RangeLayout;
 import dev.gtflow.protocol.range.RangeLookup;
 import dev.gtflow.protocol.range.RangeMap;
+import dev.gtflow.protocol.range.RangeStep;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -33,7 +35,8 @@ class RangeMapTest {
   @Test
   void childrenNameTheirParentsAndNeverReuseANumber() {
     SplittableRandom random = new SplittableRandom(1);
-    RangeMap map = RangeMap.createEqual(3);
+    RangeLayout layout = RangeLayout.createEqual(3);
+    RangeMap map = layout.map();
     Set<Integer> usedPartitions = new HashSet<>(Set.of(0, 1, 2));
     for (int step = 1; step <= 1_000; step++) {
       RangeMap previous = map;
@@ -44,10 +47,14 @@ class RangeMapTest {
       if (!isMerge && range.end() - range.start() == 1) {
         continue;
       }
-      map =
-          isMerge
-              ? map.mergeRanges(parent.partition())
-              : map.splitRange(parent.partition(), random.nextLong(range.start() + 1, range.end()));
+      layout =
+          RangeChanges.applyChange(
+              layout,
+              isMerge
+                  ? RangeStep.Begin.createMerge(parent, map.entries().get(index + 1))
+                  : RangeStep.Begin.createSplit(
+                      parent, random.nextLong(range.start() + 1, range.end())));
+      map = layout.map();
 
       assertThat(map.version()).isEqualTo(previous.version() + 1);
       verifyLookup(map);

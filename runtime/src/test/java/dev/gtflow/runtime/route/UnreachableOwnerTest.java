@@ -59,7 +59,7 @@ class UnreachableOwnerTest {
             .toList();
     RouteRequest poll =
         new RouteRequest(
-            "job", new RouteVersion(1, CopyJobCluster.JOB_ID, Long.MAX_VALUE, 0), 60_000);
+            "job", new RouteVersion(1, CopyJobCluster.JOB_ID, Long.MAX_VALUE, 0, 0), 60_000);
     Messenger otherClients = cluster.startClient().connection().getMessenger();
     for (int index = 0; index < 3 * clientCount; index++) {
       otherClients.call(

@@ -8,8 +8,11 @@ import dev.gtflow.protocol.ingest.InheritedPositions;
 import dev.gtflow.protocol.ingest.ProducerPosition;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.range.HashRange;
+import dev.gtflow.protocol.range.RangeLayout;
 import dev.gtflow.protocol.range.RangeMap;
+import dev.gtflow.protocol.range.RangeStep;
 import dev.gtflow.protocol.wire.FormatLevel;
+import dev.gtflow.runtime.route.RangeChanges;
 import dev.gtflow.runtime.source.ProducerEntry.Kind;
 import dev.gtflow.runtime.source.ProducerEntry.Registration;
 import java.util.HashMap;
@@ -25,7 +28,8 @@ class ProducerImportTest {
 
   @Test
   void idleProducerKeepsExactlyItsPositionsThroughAThousandSplitsAndMerges() {
-    RangeMap map = HALVES;
+    RangeLayout layout = RangeLayout.createEqual(2);
+    RangeMap map = layout.map();
     Map<Integer, ProducerTable> tables = new HashMap<>(Map.of(0, createTable(), 1, createTable()));
     storeRow(tables.get(0), Kind.DIRECT, 100, /* isArchived= */ true);
     storeRow(tables.get(1), Kind.DIRECT, 80, /* isArchived= */ true);
@@ -35,12 +39,15 @@ class ProducerImportTest {
       int index = random.nextInt(map.entries().size());
       RangeMap.Entry parent = map.entries().get(index);
       HashRange range = parent.range();
-      map =
-          index < map.entries().size() - 1 && random.nextInt(3) > 0
-              ? map.mergeRanges(parent.partition())
-              : map.splitRange(
-                  parent.partition(),
-                  range.start() + (range.end() - range.start()) / random.nextInt(2, 4));
+      layout =
+          RangeChanges.applyChange(
+              layout,
+              index < map.entries().size() - 1 && random.nextInt(3) > 0
+                  ? RangeStep.Begin.createMerge(parent, map.entries().get(index + 1))
+                  : RangeStep.Begin.createSplit(
+                      parent,
+                      range.start() + (range.end() - range.start()) / random.nextInt(2, 4)));
+      map = layout.map();
       for (RangeMap.Entry child : map.entries()) {
         if (!tables.containsKey(child.partition())) {
           tables.put(child.partition(), importTables(child.range(), previous, tables));

@@ -143,7 +143,7 @@ final class ReconfigurationSteps {
         .filter(
             group ->
                 switch (group.kind()) {
-                  case RELAY -> true;
+                  case RELAY, SEALED_LOGS -> true;
                   case ARTIFACT -> group.id() == definition.artifact().groupId();
                   case CHAIN ->
                       Stream.concat(
@@ -176,7 +176,9 @@ final class ReconfigurationSteps {
   private static JobInfo createImportingJob(JobInfo job) {
     ExecutionPlan plan =
         JobDefinitions.decodeDefinition(job).reconfiguration().orElseThrow().plan();
-    Set<TaskGroup> groups = new LinkedHashSet<>(JobDefinitions.listChainGroups(plan));
+    Set<TaskGroup> groups = new LinkedHashSet<>();
+    JobDefinitions.listChainGroups(plan)
+        .forEach(group -> groups.add(job.findGroup(group.id()).orElse(group)));
     groups.addAll(job.groups());
     return job.withContent(JobState.IMPORTING, List.copyOf(groups), job.definition());
   }

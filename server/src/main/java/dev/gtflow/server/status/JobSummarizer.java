@@ -124,6 +124,7 @@ final class JobSummarizer {
       case CHAIN -> "(retired)";
       case RELAY -> "(http-relay)";
       case ARTIFACT -> "(jar)";
+      case SEALED_LOGS -> "(sealed logs)";
     };
   }
 
