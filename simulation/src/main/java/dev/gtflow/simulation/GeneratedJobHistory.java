@@ -60,6 +60,11 @@ final class GeneratedJobHistory implements JobHistory {
   }
 
   @Override
+  public long getRepeatCount(String sinkName) {
+    return getCheck(sinkName).repeatCount;
+  }
+
+  @Override
   public long countFlushedRecords(String sinkName) {
     SinkModel model = getCheck(sinkName).model;
     return model.awaitsIdleTimer()
@@ -97,6 +102,7 @@ final class GeneratedJobHistory implements JobHistory {
     final String name;
     final SinkModel model;
     final SinkRecords<Item> records;
+    long repeatCount;
 
     /** The sequence numbers that were read, for each key and each of the sink's steps. */
     private final Map<String, List<BitSet>> sequencesByKey = new HashMap<>();
@@ -138,6 +144,7 @@ final class GeneratedJobHistory implements JobHistory {
       if (model.isExactlyOnce()) {
         throw new Violation(name + " repeats " + item);
       }
+      repeatCount++;
     }
   }
 }

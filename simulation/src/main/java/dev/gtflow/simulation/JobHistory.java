@@ -31,6 +31,11 @@ interface JobHistory {
   /** Returns the number of offsets of the sink that any reader has seen. */
   long getRecordCount(String sinkName);
 
+  /** Returns how many of those offsets repeat a record, as an at-least-once sink may. */
+  default long getRepeatCount(String sinkName) {
+    return 0;
+  }
+
   /** Returns the least number of records that the sink has after a flush that starts now. */
   long countFlushedRecords(String sinkName);
 

@@ -9,6 +9,7 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -265,10 +266,18 @@ final class Workload {
   long verifyStoredOutput() {
     administrator.flushJob(OPERATION_TIMEOUT, () -> {});
     awaitCommand();
+    Map<String, Long> flushedRepeatCounts = new HashMap<>();
+    history
+        .listSinks()
+        .forEach(sink -> flushedRepeatCounts.put(sink, history.getRepeatCount(sink)));
     ReaderClient finalReader = new ReaderClient(cluster, history, ReaderOptions.TO_END);
     waitUntil("the final read", finalReader::isAtEnd, OPERATION_TIMEOUT);
     for (String sink : history.listSinks()) {
-      if (finalReader.getRecordCount(sink) != history.getRecordCount(sink)) {
+      // A task that moves after the flush may send an at-least-once sink's records again.
+      long laterRepeatCount =
+          history.getRepeatCount(sink) - flushedRepeatCounts.getOrDefault(sink, 0L);
+      long missingCount = history.getRecordCount(sink) - finalReader.getRecordCount(sink);
+      if (missingCount < 0 || missingCount > laterRepeatCount) {
         throw new Violation(
             sink
                 + " stores "

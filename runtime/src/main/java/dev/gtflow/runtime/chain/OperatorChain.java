@@ -366,7 +366,9 @@ public final class OperatorChain {
   }
 
   private boolean mayRunCallbacks(String stageName) {
-    return !pausedStageNames.contains(stageName) && hasOutputCapacity(stageName);
+    return !pausedStageNames.contains(stageName)
+        && hasOutputCapacity(stageName)
+        && !invocation.store.getLog().isBacklogged();
   }
 
   /** Gives every stage a turn, which ends after a number of callbacks or a time. */

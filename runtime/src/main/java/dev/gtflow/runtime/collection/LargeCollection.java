@@ -30,7 +30,8 @@ public final class LargeCollection {
   /** This object, its {@link EntryPages}, and the headers of their arrays. */
   private static final int OVERHEAD_BYTES = 192;
 
-  private static final int READ_AHEAD_BYTES = 1 << 10;
+  private static final int MIN_READ_AHEAD_BYTES = 1 << 10;
+  private static final int READ_AHEAD_GROWTH_FACTOR = 4;
   private static final Text NO_VALUE = Text.of("");
 
   /** Puts range deletions between the entries, as {@link StoredEntries.Writer} demands. */
@@ -81,7 +82,7 @@ public final class LargeCollection {
   /** The range deletions that affect stored entries, and that no run holds. */
   private long[] unflushedRanges = PositionRanges.NONE;
 
-  /** Copies of stored entries, for {@link #findValueInOrder}. */
+  /** Copies of stored entries. A list reuses an index only after all of those are deleted. */
   private @Nullable EntryPages readAhead;
 
   public long getHeapBytes() {
@@ -157,21 +158,30 @@ public final class LargeCollection {
         });
   }
 
-  /** Like {@link #findValue}, for a reader that will continue with the following entries. */
-  public @Nullable Text findValueInOrder(Text subkey, StoredEntries stored) {
+  /**
+   * Like {@link #findValue}, for a reader that will continue with the following entries. Each read
+   * takes several times as much as the previous one, up to {@code maxReadAheadBytes}.
+   */
+  public @Nullable Text findValueInOrder(
+      Text subkey, StoredEntries stored, long maxReadAheadBytes) {
     long position = Subkeys.getPosition(subkey);
     if (!needsRead(subkey)) {
       return findValue(subkey, stored);
     }
     EntryPages.View entry = readAhead == null ? null : readAhead.findEntry(subkey, position);
     if (entry == null) {
+      long previousBytes = readAhead == null ? 0 : readAhead.getHeapBytes();
+      long targetBytes =
+          Math.max(
+              MIN_READ_AHEAD_BYTES,
+              Math.min(maxReadAheadBytes, READ_AHEAD_GROWTH_FACTOR * previousBytes));
       EntryPages copies = new EntryPages();
       stored.scanEntries(
           subkey,
           maxStoredPosition,
           (next, value) -> {
             copies.putEntry(0, next, Subkeys.getPosition(next), value);
-            return copies.getHeapBytes() < READ_AHEAD_BYTES;
+            return copies.getHeapBytes() < targetBytes;
           });
       readAhead = copies;
       entry = copies.findEntry(subkey, position);
@@ -294,7 +304,6 @@ public final class LargeCollection {
     ordered.writeRanges(Long.MAX_VALUE);
     unloggedRanges = PositionRanges.NONE;
     unflushedRanges = PositionRanges.NONE;
-    readAhead = null;
   }
 
   /** Frees the entries that runs hold. Memory must have no others. */
@@ -374,6 +383,7 @@ public final class LargeCollection {
     if (first <= minStoredPosition && last >= maxStoredPosition) {
       minStoredPosition = Long.MAX_VALUE;
       maxStoredPosition = Long.MIN_VALUE;
+      readAhead = null;
     } else if (first <= minStoredPosition) {
       minStoredPosition = last + 1;
     } else if (last >= maxStoredPosition) {

@@ -23,10 +23,16 @@ final class CollectionColumn extends UpdatedColumn {
 
   private static final int MAX_LOADED_BYTES = 64 << 10;
 
+  private static final int MAX_READ_AHEAD_BYTES = 256 << 10;
+
+  /** The lists of a column may together read this fraction of the state limit ahead. */
+  private static final int READ_AHEAD_DIVISOR = 8;
+
   private final SlotArray<LargeCollection> cells = new SlotArray<>();
   private final byte[] indexBuffer = new byte[Long.BYTES];
   private final Consumer<Runnable> undoLog;
   private int changeCount;
+  private int cellCount;
 
   /** The stored entries of the selected key. */
   private final StoredEntries stored;
@@ -78,7 +84,8 @@ final class CollectionColumn extends UpdatedColumn {
   Text getFirstElement() {
     LargeCollection cell = getOrCreateCell(store.currentSlot);
     long previousBytes = cell.getHeapBytes();
-    Text element = cell.findValueInOrder(createSubkey(cell.headIndex), stored);
+    Text element =
+        cell.findValueInOrder(createSubkey(cell.headIndex), stored, computeMaxReadAheadBytes());
     finishRead(cell, previousBytes);
     return Objects.requireNonNull(element, "the runs lack an element of a list");
   }
@@ -292,6 +299,7 @@ final class CollectionColumn extends UpdatedColumn {
       addToTotal(slot, -1);
       store.account.addBytes(-cell.getHeapBytes());
       cells.set(slot, null);
+      cellCount--;
     }
   }
 
@@ -300,9 +308,16 @@ final class CollectionColumn extends UpdatedColumn {
     if (cell == null) {
       cell = new LargeCollection();
       cells.set(slot, cell);
+      cellCount++;
       store.account.addBytes(cell.getHeapBytes());
     }
     return cell;
+  }
+
+  private long computeMaxReadAheadBytes() {
+    return Math.min(
+        MAX_READ_AHEAD_BYTES,
+        store.getNodeMemory().getLimitBytes() / READ_AHEAD_DIVISOR / cellCount);
   }
 
   private void finishChange(LargeCollection cell, long previousBytes) {

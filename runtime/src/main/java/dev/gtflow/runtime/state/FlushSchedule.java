@@ -28,6 +28,10 @@ final class FlushSchedule {
   private final RunContext context;
   private boolean isDue;
   private long unflushedBytes;
+
+  /** The part of the tail that the flush in progress will replace. */
+  private long flushingBytes;
+
   private long flushedInsertionCount;
   private Cancellable idleTimer = Cancellable.NONE;
   private Cancellable ageTimer = Cancellable.NONE;
@@ -39,6 +43,11 @@ final class FlushSchedule {
 
   boolean isDue() {
     return isDue;
+  }
+
+  /** Returns whether the tail must stop growing until a flush is stored. */
+  boolean isTailFull() {
+    return flushingBytes + unflushedBytes > 2 * getMaxUnflushedBytes();
   }
 
   void requestFlush() {
@@ -54,9 +63,9 @@ final class FlushSchedule {
         cache.getDeletedKeyCount() > Math.max(MIN_DELETED_KEY_COUNT, table.getKeyCount() / 2)
             || (table.getInsertionCount() - flushedInsertionCount > MAX_INSERTED_KEY_COUNT
                 && cache.getDirtySlots().cardinality() > MAX_INSERTED_KEY_COUNT);
-    isDue |= unflushedBytes > store.getNodeMemory().getLimitBytes() / TAIL_DIVISOR;
+    isDue |= unflushedBytes > getMaxUnflushedBytes();
     idleTimer.cancel();
-    if (unflushedBytes > context.settings().inlineBytes()) {
+    if (unflushedBytes > context.settings().inlineBytes() && !cache.getDirtySlots().isEmpty()) {
       idleTimer = context.loop().schedule(IDLE_NANOS, this::requestFlush);
     }
     if (ageTimer.equals(Cancellable.NONE)
@@ -69,13 +78,23 @@ final class FlushSchedule {
   void recordFlush() {
     cancelTimers();
     isDue = false;
+    flushingBytes += unflushedBytes;
     unflushedBytes = 0;
     flushedInsertionCount = store.getTable().getInsertionCount();
+  }
+
+  /** Follows the section whose manifest has the last flush. */
+  void recordStoredFlush() {
+    flushingBytes = 0;
   }
 
   void cancelTimers() {
     idleTimer.cancel();
     ageTimer.cancel();
     ageTimer = Cancellable.NONE;
+  }
+
+  private long getMaxUnflushedBytes() {
+    return store.getNodeMemory().getLimitBytes() / TAIL_DIVISOR;
   }
 }

@@ -4,7 +4,6 @@ import dev.gtflow.protocol.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /**
  * Reduces the sections of one log to its last manifest and the changes that this lacks. Only that
@@ -60,12 +59,14 @@ final class LogTail {
     }
   }
 
-  /** Passes the changes on in order, and frees them. */
-  void takeChanges(Consumer<Bytes> consumer) {
+  /** Frees the manifest and returns the oldest changes, or empty after the last ones. */
+  Optional<Bytes> takeOldestChanges() {
     setRoot(Optional.empty());
-    while (!changes.isEmpty()) {
-      consumer.accept(removeOldestChanges());
-    }
+    return changes.isEmpty() ? Optional.empty() : Optional.of(removeOldestChanges());
+  }
+
+  long sumChangeBytes() {
+    return changes.stream().mapToLong(Bytes::length).sum();
   }
 
   private void addToTail(StateSection section) {

@@ -23,6 +23,10 @@ final class SectionReader {
   private final Map<String, Column> skippedColumnsByName = new HashMap<>();
   private SlotBindings bindings = new SlotBindings();
   private long writerId;
+
+  /** The columns that the writer's sections have last named. */
+  private List<Column> sectionColumns = List.of();
+
   private final Map<String, Column> restoredColumnsByName = new HashMap<>();
   private final KeyCache cache;
   private boolean isEarlierFormat;
@@ -120,12 +124,14 @@ final class SectionReader {
     }
     List<String> names = SectionWriter.NAMES_CODEC.read(decoder);
     names.forEach(columns::activateColumn);
-    List<Column> sectionColumns =
-        names.stream().map(isImport ? this::getImportedColumn : this::getRestoredColumn).toList();
-    readRowDeltas(decoder, sectionColumns);
+    if (!names.isEmpty()) {
+      sectionColumns =
+          names.stream().map(isImport ? this::getImportedColumn : this::getRestoredColumn).toList();
+    }
+    readRowDeltas(decoder);
     // One section of a larger node may alone exceed this node's state limit.
     while (decoder.getRemaining() > 0) {
-      readKeyUpdate(decoder, sectionColumns, isLocalKey);
+      readKeyUpdate(decoder, isLocalKey);
       afterKey.run();
     }
   }
@@ -173,7 +179,7 @@ final class SectionReader {
   }
 
   /** Decodes a batch of differences before applying any, so that the rows' cache misses overlap. */
-  private void readRowDeltas(Decoder decoder, List<Column> sectionColumns) {
+  private void readRowDeltas(Decoder decoder) {
     int[] wordIndexes =
         sectionColumns.stream()
             .flatMapToInt(
@@ -211,8 +217,7 @@ final class SectionReader {
     }
   }
 
-  private void readKeyUpdate(
-      Decoder decoder, List<Column> sectionColumns, Predicate<Text> isLocalKey) {
+  private void readKeyUpdate(Decoder decoder, Predicate<Text> isLocalKey) {
     Text key = Codecs.TEXT.read(decoder);
     // A foreign key needs no lookup in the runs, and gets a slot only while its update is skipped.
     boolean isForeign = !isLocalKey.test(key);

@@ -12,7 +12,7 @@ import java.util.List;
  * StateSection}.
  *
  * <pre>
- * changes    = version, writer id, column names, row delta*, 0, key update*
+ * changes    = version, writer id, column names or none, row delta*, 0, key update*
  * row delta  = distance from the previous slot, differences (see RowDeltas)
  * key update = key, bound slot + 1 or 0, (clear?, column number, update)*, 0
  * clear      = column number + count of columns; only earlier releases wrote it
@@ -20,7 +20,8 @@ import java.util.List;
  *
  * <p>A key update that binds a slot holds all of the key's row fields, and precedes any delta for
  * that slot. A flush ends all bindings. In the log of an earlier release, a replay skips deltas
- * whose binding was trimmed. Names identify columns, so an upgrade may add states.
+ * whose binding was trimmed. Names identify columns, so an upgrade may add states. They are written
+ * once after each flush, and again when a column is added.
  */
 final class SectionWriter {
   static final int MIN_FORMAT_VERSION = 2;
@@ -50,6 +51,9 @@ final class SectionWriter {
 
   private final int[] batchSlots = new int[PREFETCH_ROW_COUNT];
   private Encoder encoder = new Encoder();
+
+  /** The count of the columns that a section has named since the last flush. */
+  private int namedColumnCount;
 
   @SuppressWarnings("UnusedVariable") // Keeps the prefetching loads from removal.
   private long loadedBits;
@@ -102,6 +106,12 @@ final class SectionWriter {
   void markFlushed() {
     boundSlots = new SlotSet();
     loggedSlots = new SlotSet();
+    forgetNames();
+  }
+
+  /** Makes the next changes name the columns, since no replay may get the earlier ones. */
+  void forgetNames() {
+    namedColumnCount = 0;
   }
 
   /** Drops the copies of the rows, which a replay has bypassed or whose slots no longer exist. */
@@ -119,7 +129,9 @@ final class SectionWriter {
     encoder.reset();
     encoder.writeUnsigned(FORMAT_VERSION);
     encoder.writeUnsigned(writerId);
-    NAMES_CODEC.write(encoder, columns.getNames());
+    boolean needsNames = hasChanges() && namedColumnCount != columns.getNames().size();
+    NAMES_CODEC.write(encoder, needsNames ? columns.getNames() : List.of());
+    namedColumnCount = needsNames ? columns.getNames().size() : namedColumnCount;
     writeRowDeltas();
     for (int slot = updatedSlots.nextSetBit(0); slot >= 0; ) {
       int count = 0;

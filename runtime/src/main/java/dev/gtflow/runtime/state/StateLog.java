@@ -179,9 +179,9 @@ public final class StateLog implements CheckpointParticipant {
     return store.getUsedBytes() - (pass == Pass.STORING ? 0 : runHeapBytes) - settledBytes;
   }
 
-  /** Returns whether input must wait until the runs have caught up. */
+  /** Returns whether input and timers must wait until the runs have caught up. */
   public boolean isBacklogged() {
-    return getRuns().isBacklogged();
+    return getRuns().isBacklogged() || schedule.isTailFull();
   }
 
   @Override
@@ -197,6 +197,7 @@ public final class StateLog implements CheckpointParticipant {
     isAppendNeeded = false;
     if (pass == Pass.STARTING) {
       flags |= STARTS_FLUSH;
+      schedule.recordChanges(changes.length());
       flushKeys();
       pass = Pass.STORING;
       if (evictor.tryShrinkTable()) {
@@ -215,6 +216,7 @@ public final class StateLog implements CheckpointParticipant {
       flags |= ENDS_FLUSH;
       pass = Pass.NONE;
       hasUnloggedState = false;
+      schedule.recordStoredFlush();
     }
     flags |= manifest.isPresent() && getRuns().hasStoredRuns() ? StateSection.HAS_STORED_RUNS : 0;
     updateStatistics();
@@ -345,6 +347,7 @@ public final class StateLog implements CheckpointParticipant {
   /** Drops the record of the changes, which only the next snapshot pass will store. */
   public void discardChanges() {
     writeChanges();
+    store.getWriter().forgetNames();
     store.changes.finishSection().run();
     hasUnloggedState = true;
     limitUnloggedState();
@@ -378,12 +381,26 @@ public final class StateLog implements CheckpointParticipant {
 
   /** Opens the restored runs and applies the tail. It must precede any use of the state. */
   public void finishReplay() {
-    replay.finishRestore();
+    BooleanSupplier step = replay.beginRestore();
+    boolean hasMoreSteps = true;
+    while (hasMoreSteps) {
+      hasMoreSteps = step.getAsBoolean();
+    }
+    beginOwnership();
+  }
+
+  /** Like {@link #finishReplay}, but a tail that exceeds the memory waits for its flushes. */
+  public CompletableFuture<Void> finishReplayInSteps() {
+    return runSteps(replay.beginRestore()).thenRun(this::beginOwnership);
+  }
+
+  private void beginOwnership() {
     warmer.startIfUseful();
     store.changes.finishSection().run();
     startRuns();
     updateStatistics();
-    schedule.recordChanges(0);
+    // The tail stays in the log, so it counts toward the next flush.
+    schedule.recordChanges(replay.takeRestoredBytes());
   }
 
   /** Records that the log has sections of an earlier format, which a pass must replace. */

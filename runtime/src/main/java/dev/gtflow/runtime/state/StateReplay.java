@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -23,6 +24,7 @@ final class StateReplay {
   private final MemoryAccount tailAccount;
 
   private LogTail tail;
+  private long restoredBytes;
   private IntPredicate isLocalHash = hash -> true;
 
   StateReplay(KeyedStore store, ColumnSet columns, RunContext context) {
@@ -68,8 +70,7 @@ final class StateReplay {
     LogTail imported = takeTail();
     StateSection.Root root = imported.findRoot().orElse(null);
     if (root == null) {
-      applyTail(imported, /* isImport= */ true);
-      return CompletableFuture.completedFuture(null);
+      return importTail(imported);
     }
     StoredKeys source =
         new StoredKeys(
@@ -81,12 +82,15 @@ final class StateReplay {
                 && sharing.isPossible(root.columnNames(), columns)
                 && store.cache.getStoredKeys().ids().tryAdopt(resolveColumns(root))
             ? shareRuns(sharing, root, imported)
-            : copyRuns(source).thenRun(() -> applyTail(imported, /* isImport= */ true));
+            : copyRuns(source).thenCompose(copied -> importTail(imported));
     return finished.whenComplete((ignored, failure) -> source.runs().close());
   }
 
-  /** Makes the runs of the added sections the store's own, and applies their tail. */
-  void finishRestore() {
+  /**
+   * Makes the runs of the added sections the store's own. The result applies one section of their
+   * tail, and returns false when the restore has ended.
+   */
+  BooleanSupplier beginRestore() {
     LogTail restored = takeTail();
     Optional<StateSection.Root> root = restored.findRoot();
     root.ifPresent(
@@ -95,7 +99,24 @@ final class StateReplay {
                 new StoredKeys(
                     RunStore.restore(context, present.manifest()),
                     new ColumnIds(resolveColumns(present)))));
-    applyTail(restored, /* isImport= */ false);
+    restoredBytes += restored.sumChangeBytes();
+    return () -> {
+      boolean hasApplied = tryApplyOldestChanges(restored, /* isImport= */ false);
+      if (!hasApplied) {
+        finishRestore(restored, root);
+      }
+      return hasApplied;
+    };
+  }
+
+  /** Returns the size of the tails that were restored since the last call. */
+  long takeRestoredBytes() {
+    long byteCount = restoredBytes;
+    restoredBytes = 0;
+    return byteCount;
+  }
+
+  private void finishRestore(LogTail restored, Optional<StateSection.Root> root) {
     store.getWriter().forgetRows();
     root.ifPresent(
         present ->
@@ -126,11 +147,8 @@ final class StateReplay {
     store.cache.beginRestore(own);
     return sharing
         .copyTaskKeys()
-        .thenRun(
-            () -> {
-              applyTail(imported, /* isImport= */ true);
-              finishBlindReplay(root, keyCount, totals, this::isImportedKey);
-            });
+        .thenCompose(copied -> importTail(imported))
+        .thenRun(() -> finishBlindReplay(root, keyCount, totals, this::isImportedKey));
   }
 
   private List<String> resolveColumns(StateSection.Root root) {
@@ -158,9 +176,16 @@ final class StateReplay {
     return taken;
   }
 
-  private void applyTail(LogTail taken, boolean isImport) {
-    taken.takeChanges(changes -> applyChanges(changes, /* isEarlierFormat= */ false, isImport));
-    store.getReader().finishReplay();
+  private CompletableFuture<Void> importTail(LogTail imported) {
+    return store.getLog().runSteps(() -> tryApplyOldestChanges(imported, /* isImport= */ true));
+  }
+
+  private boolean tryApplyOldestChanges(LogTail taken, boolean isImport) {
+    Optional<Bytes> oldest = taken.takeOldestChanges();
+    oldest.ifPresentOrElse(
+        changes -> applyChanges(changes, /* isEarlierFormat= */ false, isImport),
+        store.getReader()::finishReplay);
+    return oldest.isPresent();
   }
 
   private void applyChanges(Bytes changes, boolean isEarlierFormat, boolean isImport) {

@@ -205,7 +205,10 @@ public final class ChainDriver implements TaskComponent {
 
   @Override
   public CompletableFuture<Void> finishRestore() {
-    store.getLog().finishReplay();
+    return store.getLog().finishReplayInSteps().thenRun(this::finishChainRestore);
+  }
+
+  private void finishChainRestore() {
     selector.finishRestore();
     if (interruptions != null) {
       interruptions.finishRestore();
@@ -215,7 +218,6 @@ public final class ChainDriver implements TaskComponent {
       // A failure in this phase abandons the upgrade.
       chain.checkAddedProducers();
     }
-    return CompletableFuture.completedFuture(null);
   }
 
   @Override
@@ -287,7 +289,7 @@ public final class ChainDriver implements TaskComponent {
         return true;
       }
     }
-    return chain.isBlockedByState();
+    return chain.isBlockedByState() || (store.getLog().isBacklogged() && chain.hasResumptions());
   }
 
   private void scheduleContinuation() {

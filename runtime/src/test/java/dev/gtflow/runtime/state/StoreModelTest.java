@@ -92,7 +92,7 @@ class StoreModelTest {
         states.store.getLog().restoreSection(section);
         runs.await(states.store.getLog().awaitCapacity());
       }
-      states.store.getLog().finishReplay();
+      runs.await(states.store.getLog().finishReplayInSteps());
     }
 
     /** Imports the log into a new task, as a repartitioning does. */

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Iterates over the keys of one reference, and over each key's records. */
 final class RunCursor {
+  private static final int MAX_READ_AHEAD_PAGE_COUNT = 64;
+  private static final int READ_AHEAD_GROWTH_FACTOR = 4;
+
   /** The progress among keys. */
   enum State {
     UNSTARTED,
@@ -47,6 +50,9 @@ final class RunCursor {
   private @Nullable IndexPage partition;
   private int partitionIndex = -1;
   private int pageIndex = -1;
+
+  /** The pages that the next miss in a pass over one key requests. */
+  private int readAheadPageCount = 1;
 
   /** With {@code isSingleKey}, only the key of {@code start} is visited. */
   RunCursor(Run run, int age, Address start, long endHash, boolean isSingleKey, PageSource source) {
@@ -196,10 +202,24 @@ final class RunCursor {
 
   private boolean tryOpenNextPage() {
     if (pageIndex + 1 < Objects.requireNonNull(partition).getChildCount()) {
-      return tryOpenPage(partitionIndex, partition, pageIndex + 1);
+      boolean isOpen = tryOpenPage(partitionIndex, partition, pageIndex + 1);
+      if (!isOpen && isSingleKey) {
+        requestFollowingPages(partition);
+      }
+      return isOpen;
     }
     IndexPage next = tryGetPartition(partitionIndex + 1);
     return next != null && tryOpenPage(partitionIndex + 1, next, 0);
+  }
+
+  /** A scan of many keys reads blocks, but one of a single key would wait for each page. */
+  private void requestFollowingPages(IndexPage index) {
+    int endIndex = Math.min(index.getChildCount(), pageIndex + 1 + readAheadPageCount);
+    for (int page = pageIndex + 2; page < endIndex; page++) {
+      source.tryGetDataPage(run, index, page);
+    }
+    readAheadPageCount =
+        Math.min(MAX_READ_AHEAD_PAGE_COUNT, READ_AHEAD_GROWTH_FACTOR * readAheadPageCount);
   }
 
   private @Nullable IndexPage tryGetPartition(int index) {

@@ -1,0 +1,100 @@
+package dev.gtflow.runtime.state;
+
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.checkpoint.CheckpointSection;
+import dev.gtflow.runtime.run.compaction.RunSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** A store with the states {@code S}, its checkpoint log, and its runs in simulated logs. */
+final class SimulatedTask<S> {
+  final SimulatedRuns runs = new SimulatedRuns(1);
+  final List<Bytes> sections = new ArrayList<>();
+  KeyedStore store;
+  S states;
+
+  private final RunSettings settings;
+  private final Function<KeyedStore, S> stateFactory;
+  private int passStartIndex;
+
+  SimulatedTask(long limitBytes, RunSettings settings, Function<KeyedStore, S> stateFactory) {
+    this.settings = settings;
+    this.stateFactory = stateFactory;
+    openStore(limitBytes);
+    store.getLog().finishReplay();
+  }
+
+  void selectKey(String key) {
+    byte[] encoded = Codecs.STRING.encode(key);
+    store.selectKey(encoded, 0, encoded.length);
+  }
+
+  /** Writes a section, which starts a flush if the store needs one. */
+  void writeCheckpoint() {
+    StateLog log = store.getLog();
+    if (log.isSnapshotNeeded()) {
+      beginPass();
+    }
+    boolean isInPass = !log.isSnapshotComplete();
+    CheckpointSection section = log.writeSection();
+    sections.add(Bytes.wrap(Bytes.concatenate(section.parts()).toArray()));
+    section.onDurable().run();
+    if (isInPass && log.isSnapshotComplete()) {
+      sections.subList(0, passStartIndex).clear();
+    }
+  }
+
+  /** Lets time pass, and commits whenever a task would. */
+  void runFor(Duration duration) {
+    Duration tick = Duration.ofMillis(100);
+    for (long remaining = duration.dividedBy(tick); remaining > 0; remaining--) {
+      StateLog log = store.getLog();
+      if (log.hasChanges() || log.isSnapshotNeeded() || !log.isSnapshotComplete()) {
+        writeCheckpoint();
+      }
+      runs.runFor(tick);
+    }
+  }
+
+  /** Stores all changes as a run. */
+  void flush() {
+    finishPass();
+    beginPass();
+    finishPass();
+  }
+
+  /** Gives the log to a new store, whose replay the caller must finish. */
+  void beginRestore(long limitBytes) {
+    store.close();
+    openStore(limitBytes);
+    for (Bytes section : sections) {
+      store.getLog().restoreSection(section);
+      runs.await(store.getLog().awaitCapacity());
+    }
+  }
+
+  void restore(long limitBytes) {
+    beginRestore(limitBytes);
+    runs.await(store.getLog().finishReplayInSteps());
+  }
+
+  private void beginPass() {
+    passStartIndex = sections.size();
+    store.getLog().beginSnapshot();
+  }
+
+  private void finishPass() {
+    while (!store.getLog().isSnapshotComplete()) {
+      runFor(Duration.ofMillis(100));
+    }
+  }
+
+  private void openStore(long limitBytes) {
+    store = runs.createStore(new StateMemory(limitBytes), settings, 0);
+    states = stateFactory.apply(store);
+    store.open();
+  }
+}

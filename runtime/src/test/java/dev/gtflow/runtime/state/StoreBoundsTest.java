@@ -1,0 +1,102 @@
+package dev.gtflow.runtime.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.state.ListState;
+import dev.gtflow.api.state.ValueState;
+import dev.gtflow.runtime.run.compaction.RunSettings;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Checks the bounds on a store's writes, reads and memory. */
+class StoreBoundsTest {
+  private static final String KILOBYTE = "x".repeat(1000);
+  private static final RunSettings SMALL_INLINE_RUNS = RunSettings.DEFAULT.withInlineBytes(1024);
+
+  @Test
+  void anIdleStoreWithManyColumnsWritesNothing() {
+    SimulatedTask<ValueState<String>> task =
+        new SimulatedTask<>(
+            1 << 30,
+            SMALL_INLINE_RUNS,
+            store -> store.createValueState(KILOBYTE + KILOBYTE, Codecs.STRING));
+    task.selectKey("key");
+    task.states.set(KILOBYTE + KILOBYTE);
+    task.runFor(Duration.ofSeconds(10));
+    task.sections.clear();
+    task.runFor(Duration.ofSeconds(120));
+    assertThat(task.sections).isEmpty();
+  }
+
+  @Test
+  void listsThatAreConsumedInTurnReadAhead() {
+    SimulatedTask<ListState<String>> task =
+        new SimulatedTask<>(
+            64 << 20, SMALL_INLINE_RUNS, store -> store.createListState("list", Codecs.STRING));
+    int keyCount = 8;
+    int elementCount = 8000;
+    for (int index = 0; index < elementCount; index++) {
+      task.selectKey("key" + index % keyCount);
+      task.states.add(index + KILOBYTE);
+    }
+    task.flush();
+    task.restore(64 << 20);
+    for (int index = 0; index < elementCount; index++) {
+      task.selectKey("key" + index % keyCount);
+      assertThat(task.states.peekFirst()).isEqualTo(index + KILOBYTE);
+      task.states.removeFirst();
+      if (index % 500 == 0) {
+        task.flush();
+      }
+    }
+    assertThat(task.store.getLog().getRuns().getStatistics().waitCount())
+        .isLessThan(elementCount / 20);
+  }
+
+  @Test
+  void aTailWhoseFlushIsNotStoredCausesBackpressure() {
+    int limitBytes = 1 << 20;
+    SimulatedTask<ValueState<String>> task = createValueTask(limitBytes);
+    int writeCount = 0;
+    for (; writeCount < 2000 && !task.store.getLog().isBacklogged(); writeCount++) {
+      task.selectKey("key" + writeCount % 10);
+      task.states.set(writeCount + KILOBYTE);
+      task.writeCheckpoint();
+    }
+    assertThat(writeCount * 1000).isBetween(limitBytes / 5, limitBytes / 3);
+    task.runFor(Duration.ofSeconds(1));
+    assertThat(task.store.getLog().isBacklogged()).isFalse();
+  }
+
+  @Test
+  void theReplayOfALargeTailWaitsForItsFlushes() {
+    SimulatedTask<ValueState<String>> task = createValueTask(1 << 30);
+    task.flush();
+    int keyCount = 4000;
+    for (int index = 0; index < keyCount; index++) {
+      task.selectKey("key" + index);
+      task.states.set(index + KILOBYTE);
+      if (index % 100 == 99) {
+        task.writeCheckpoint();
+      }
+    }
+    task.beginRestore(1 << 20);
+    CompletableFuture<Void> replay = task.store.getLog().finishReplayInSteps();
+    while (!replay.isDone()) {
+      assertThat(task.store.getUsedBytes()).isLessThan(1 << 20);
+      task.runs.runFor(Duration.ofMillis(1));
+    }
+    assertThat(task.store.getUsedBytes()).isLessThan(1 << 20);
+    for (int index = 0; index < keyCount; index++) {
+      task.selectKey("key" + index);
+      assertThat(task.states.get()).isEqualTo(index + KILOBYTE);
+    }
+  }
+
+  private static SimulatedTask<ValueState<String>> createValueTask(long limitBytes) {
+    return new SimulatedTask<>(
+        limitBytes, SMALL_INLINE_RUNS, store -> store.createValueState("value", Codecs.STRING));
+  }
+}
