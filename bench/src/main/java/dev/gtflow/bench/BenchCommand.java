@@ -2,9 +2,11 @@ package dev.gtflow.bench;
 
 import dev.gtflow.bench.load.JobHandle;
 import dev.gtflow.bench.table.TimeTableCommand;
+import dev.gtflow.cli.LatencyOption;
 import dev.gtflow.cli.local.ClusterLayout;
 import dev.gtflow.cli.local.LocalCluster;
 import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.admin.Latencies;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -17,6 +19,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** Provides a cluster and a deployed job to a {@link Benchmark}. */
@@ -80,11 +83,16 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--shuffle", description = "Connect every parse task to every join task.")
   private boolean isShuffled;
 
+  @Mixin private LatencyOption latency;
   @Mixin private Benchmark benchmark;
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     applyPreset();
+    if (isDeployed && latency.findMillis().isPresent()) {
+      throw new ParameterException(
+          spec.commandLine(), "with --no-deploy, give --latency to deploy or job upgrade");
+    }
     benchmark.checkOptions(clientConfigFile == null);
     if (clientConfigFile != null) {
       return runBenchmark(clientConfigFile, null) ? 0 : 1;
@@ -147,7 +155,8 @@ final class BenchCommand implements Callable<Integer> {
                 Optional.ofNullable(partitionCount),
                 stagePartitionCounts,
                 !isFusionDisabled,
-                benchmark.getRetentionMillis()));
+                benchmark.getRetentionMillis(),
+                latency.findMillis().orElse(Latencies.NONE)));
         printElapsedTime("Deployed " + jobName, startNanos);
       }
       return benchmark.runLoad(job, cluster);

@@ -2,6 +2,7 @@ package dev.gtflow.cli;
 
 import dev.gtflow.cli.options.ClientOptions;
 import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.admin.Latencies;
 import dev.gtflow.protocol.wire.Bytes;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -21,6 +22,7 @@ final class DeployCommand implements Callable<Integer> {
   @Mixin private JarOptions jar;
   @Mixin private PartitionOptions partitions;
   @Mixin private RetentionOptions retention;
+  @Mixin private LatencyOption latency;
   @Mixin private ClientOptions client;
 
   @Option(
@@ -42,7 +44,8 @@ final class DeployCommand implements Callable<Integer> {
             partitions.findDefaultCount(),
             partitions.getStageCounts(),
             !isFusionDisabled,
-            retention.getRetentionMillis());
+            retention.getRetentionMillis(),
+            latency.findMillis().orElse(Latencies.NONE));
     Bytes content = jar.readJar();
     client.callAdmin(admin -> admin.deployJob(name, content, options));
     command.commandLine().getErr().println("Job " + name + " is running.");

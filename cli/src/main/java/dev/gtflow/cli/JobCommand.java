@@ -64,11 +64,13 @@ final class JobCommand {
   @Command(
       name = "upgrade",
       description =
-          "Changes a job's code, parameters or retention, and keeps the rest and its state.")
+          "Changes a job's code, parameters, retention or latency, and keeps the rest and its state.")
   void upgradeJob(
       @Mixin JarOptions jar,
       @Option(names = "--name", required = true, paramLabel = "JOB") String name,
-      @Option(names = "--reset", description = "Drops the deployed parameters and retention.")
+      @Option(
+              names = "--reset",
+              description = "Drops the deployed parameters, retention and latency.")
           boolean isReset,
       @Option(names = "--dry-run", description = "Checks the upgrade, and changes nothing.")
           boolean isDryRun,
@@ -102,6 +104,7 @@ final class JobCommand {
               description = "The value of an added field in existing state and records.")
           @Nullable List<String> defaults,
       @Mixin RetentionOptions retention,
+      @Mixin LatencyOption latency,
       @Mixin ClientOptions client)
       throws IOException {
     UpgradeOptions options =
@@ -114,13 +117,15 @@ final class JobCommand {
             isDryRun,
             parseRules("--rename", renames),
             parseRules("--default", defaults));
+    options = latency.findMillis().map(options::withLatencyMillis).orElse(options);
     if (!jar.hasJar()
         && !isReset
         && options.parameters().isEmpty()
-        && options.retentionMillis().isEmpty()) {
+        && options.retentionMillis().isEmpty()
+        && options.latencyMillis().isEmpty()) {
       throw new ParameterException(
           command.subcommands().get("upgrade"),
-          "upgrade needs JAR, --param, --retention or --reset");
+          "upgrade needs JAR, --param, --retention, --latency or --reset");
     }
     if (allowsRegrouping) {
       options = options.withRegrouping();

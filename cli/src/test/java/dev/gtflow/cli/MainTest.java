@@ -24,6 +24,8 @@ class MainTest {
           statuss                                            | 2 | gtflow status
           deploy DIR/text                                    | 2 | --name
           deploy DIR/text --name a --partitions ledger=0     | 2 | N from 1 to 4096, not "ledger=0"
+          deploy DIR/text --name a --latency 20              | 2 | is not a latency such as
+          deploy DIR/text --name a --latency 61s             | 2 | must be from 1 to 60000 ms
           deploy DIR/text --name a --retention billing=30    | 2 | is not an age such as
           deploy DIR/text --name a --retention b=4y --retention b=30s | 2 | --retention b is given twice
           deploy DIR/text --name a --param k=1 --param k=2   | 2 | --param k is given twice

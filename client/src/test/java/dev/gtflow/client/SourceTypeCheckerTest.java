@@ -68,7 +68,8 @@ class SourceTypeCheckerTest {
             true,
             true,
             false,
-            List.of());
+            List.of(),
+            0);
     var change =
         new Reconfiguration(
             1,

@@ -142,6 +142,7 @@ public final class Node {
             settings.tasks(),
             settings.control().hasHotStandbys());
 
+    storage.setSyncDelayLimit(log -> taskHost.getMaxSyncDelayNanos(log.task().jobId()));
     control.setHealthSources(selfCheck::runCheck, taskHost::sampleLoads);
     control.setRetiredGroupFinder(JobDefinitions::listRetiredGroups);
     StatusCollector statuses =

@@ -4,6 +4,7 @@ import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.ChangeNode;
+import dev.gtflow.protocol.admin.Latencies;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.cluster.NodeCatalog;
 import dev.gtflow.protocol.net.RequestException;
@@ -187,14 +188,21 @@ final class Administrator {
 
   private CompletableFuture<Void> requestDeployment(String jobName) {
     return admin.deployJob(
-        jobName, ChannelTypesJob.createJar(0), job.drawDeployOptions(cluster.getShape(), random));
+        jobName,
+        ChannelTypesJob.createJar(0),
+        job.drawDeployOptions(cluster.getShape(), random).withLatencyMillis(drawLatencyMillis()));
   }
 
   private CompletableFuture<Void> requestUpgrade(boolean changesCode) {
     Bytes jar = ChannelTypesJob.createJar(changesCode ? ++codeVersion : codeVersion);
+    UpgradeOptions drawn = changesCode ? job.drawUpgradeOptions(random) : UpgradeOptions.DEFAULT;
     return KeyStatements.upgradeWithUnchangedKeys(
-        changesCode ? job.drawUpgradeOptions(random) : UpgradeOptions.DEFAULT,
+        random.nextInt(3) == 0 ? drawn.withLatencyMillis(drawLatencyMillis()) : drawn,
         options -> admin.upgradeJob(job.getJobName(), jar, options));
+  }
+
+  private long drawLatencyMillis() {
+    return random.nextInt(3) == 0 ? 1L << random.nextInt(10) : Latencies.NONE;
   }
 
   private CompletableFuture<Void> requestRepartitioning() {

@@ -195,6 +195,11 @@ final class DeployedJob {
                     /* isReplay= */ false));
   }
 
+  AsyncReader followSink(String sinkName) {
+    SimulatedProcess client = cluster.startClient(Permission.READ);
+    return new AsyncReader(cluster.connect(client), NAME, sinkName, ReaderOptions.FOLLOW);
+  }
+
   <T> List<T> readSink(String sinkName, Codec<T> codec) {
     SimulatedProcess client = cluster.startClient(Permission.READ);
     AsyncReader reader =

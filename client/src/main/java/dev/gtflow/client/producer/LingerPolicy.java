@@ -8,7 +8,8 @@ import dev.gtflow.protocol.ingest.ScheduleRules;
  * Chooses how long records wait for a batch. Every append costs one message for each node that it
  * reaches, whatever its size. So small batches wait longer than full ones, and the limit on that
  * wait grows with the producer's fan-out and with the tasks' fan-in. A producer with a wide fan-out
- * appends once per checkpoint, because tasks hold earlier batches until then anyway.
+ * appends once per checkpoint, because tasks hold earlier batches until then anyway. A job's
+ * latency target shortens the wait, as far as the nodes can bear the messages.
  */
 final class LingerPolicy {
   private static final long MIN_LINGER_NANOS = MILLISECONDS.toNanos(50);
@@ -20,6 +21,10 @@ final class LingerPolicy {
   /** At this size a message costs less than processing its records. */
   private static final double TARGET_BYTES_PER_NODE = 64 << 10;
 
+  /** A few times the cost of one batch, so that a latency target cannot saturate a loop. */
+  private static final long MIN_NANOS_PER_BATCH = 50_000;
+
+  private long latencyMillis;
   private long lastAppendNanos = -1;
   private double bytesPerNano = Double.MAX_VALUE;
   private int senderCount;
@@ -40,6 +45,11 @@ final class LingerPolicy {
     senderCount = count;
   }
 
+  /** Takes 0 for a job without a target. */
+  void setLatencyMillis(long targetMillis) {
+    latencyMillis = targetMillis;
+  }
+
   /** Ignores 0, which a refusal has instead of an interval. */
   void setCheckpointIntervalNanos(long intervalNanos) {
     if (intervalNanos > 0) {
@@ -58,7 +68,16 @@ final class LingerPolicy {
   }
 
   long computeLingerNanos(int nodeCount) {
+    long efficientNanos = computeEfficientNanos(nodeCount);
+    if (latencyMillis == 0) {
+      return efficientNanos;
+    }
+    long minNanos = Math.max(nodeCount, senderCount) * MIN_NANOS_PER_BATCH;
+    return Math.min(
+        efficientNanos, Math.max(minNanos, ScheduleRules.computeMaxLingerNanos(latencyMillis)));
+  }
 
+  private long computeEfficientNanos(int nodeCount) {
     long scaledNanos = Math.max(nodeCount * LIMIT_NANOS_PER_NODE, computeFanInLimitNanos());
     long limitNanos =
         Math.max(MIN_LIMIT_NANOS, Math.min(scaledNanos, ScheduleRules.MAX_NORMAL_INTERVAL_NANOS));

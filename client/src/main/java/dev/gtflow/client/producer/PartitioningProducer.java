@@ -106,6 +106,7 @@ public abstract class PartitioningProducer {
   /** Returns how long the caller should collect records before the next append. */
   public long computeLingerNanos() {
     session.lingerPolicy.setSenderCount(session.estimateProducerCount());
+    session.lingerPolicy.setLatencyMillis(routes.getLatencyMillis());
     return settings
         .linger()
         .map(Duration::toNanos)

@@ -190,6 +190,11 @@ public final class RouteWatcher {
     return failure == null && getEndpoints().hasIdleTimers();
   }
 
+  /** Returns the job's latency target, or 0 if it has none or is unknown. */
+  public long getLatencyMillis() {
+    return endpoints == null ? 0 : endpoints.latencyMillis();
+  }
+
   public List<JobEndpoints.SchemaChange> listSchemaChanges(String sinkName) {
     return getEndpoints().schemaChanges().stream()
         .filter(change -> change.sinkName().equals(sinkName))

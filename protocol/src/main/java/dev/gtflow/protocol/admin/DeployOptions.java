@@ -11,13 +11,15 @@ import java.util.TreeMap;
  * @param partitionCount the partitions of each stage not in {@code stagePartitionCounts}; if empty,
  *     the cluster chooses
  * @param retentionMillis by sink name, the age at which records are deleted
+ * @param latencyMillis the target from send to committed output, or {@link Latencies#NONE}
  */
 public record DeployOptions(
     Map<String, String> parameters,
     Optional<Integer> partitionCount,
     Map<String, Integer> stagePartitionCounts,
     boolean isFusionEnabled,
-    Map<String, Long> retentionMillis) {
+    Map<String, Long> retentionMillis,
+    long latencyMillis) {
   public static final DeployOptions DEFAULT =
       new DeployOptions(Map.of(), Optional.empty(), Map.of(), true, Map.of());
 
@@ -25,5 +27,31 @@ public record DeployOptions(
     parameters = Collections.unmodifiableMap(new TreeMap<>(parameters));
     stagePartitionCounts = Collections.unmodifiableMap(new TreeMap<>(stagePartitionCounts));
     retentionMillis = Collections.unmodifiableMap(new TreeMap<>(retentionMillis));
+  }
+
+  /** Creates options without a latency target. */
+  public DeployOptions(
+      Map<String, String> parameters,
+      Optional<Integer> partitionCount,
+      Map<String, Integer> stagePartitionCounts,
+      boolean isFusionEnabled,
+      Map<String, Long> retentionMillis) {
+    this(
+        parameters,
+        partitionCount,
+        stagePartitionCounts,
+        isFusionEnabled,
+        retentionMillis,
+        Latencies.NONE);
+  }
+
+  public DeployOptions withLatencyMillis(long newLatencyMillis) {
+    return new DeployOptions(
+        parameters,
+        partitionCount,
+        stagePartitionCounts,
+        isFusionEnabled,
+        retentionMillis,
+        newLatencyMillis);
   }
 }

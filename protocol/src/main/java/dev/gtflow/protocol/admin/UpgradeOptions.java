@@ -2,12 +2,14 @@ package dev.gtflow.protocol.admin;
 
 import java.util.Collections;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
  * The settings that an upgrade changes.
  *
- * @param isReset whether the job's other parameters and retentions are dropped instead of kept
+ * @param isReset whether the job's other parameters, retentions and latency target are dropped
+ *     instead of kept
  * @param allowsDataLoss whether state, fields, sinks or old sink records may be deleted
  * @param allowsMixedVersions whether the new code may get the records of a channel that cannot
  *     drain
@@ -15,6 +17,7 @@ import java.util.TreeMap;
  * @param isDryRun whether the upgrade is only checked
  * @param renames new names by STAGE, STAGE/STATE, Record.field or Enum.CONSTANT
  * @param defaults the values of added fields, by Record.field
+ * @param latencyMillis the new latency target, which may be {@link Latencies#NONE}
  */
 public record UpgradeOptions(
     Map<String, String> parameters,
@@ -25,7 +28,8 @@ public record UpgradeOptions(
     KeyStatement keyStatement,
     boolean isDryRun,
     Map<String, String> renames,
-    Map<String, String> defaults) {
+    Map<String, String> defaults,
+    Optional<Long> latencyMillis) {
   public static final UpgradeOptions DEFAULT = new UpgradeOptions(Map.of(), Map.of(), false);
 
   /** Replaces what the upgrade cannot decide from samples. */
@@ -65,7 +69,22 @@ public record UpgradeOptions(
         KeyStatement.NONE,
         isDryRun,
         renames,
-        defaults);
+        defaults,
+        Optional.empty());
+  }
+
+  public UpgradeOptions withLatencyMillis(long newLatencyMillis) {
+    return new UpgradeOptions(
+        parameters,
+        retentionMillis,
+        isReset,
+        allowsDataLoss,
+        allowsMixedVersions,
+        keyStatement,
+        isDryRun,
+        renames,
+        defaults,
+        Optional.of(newLatencyMillis));
   }
 
   public UpgradeOptions withDataLoss() {
@@ -104,7 +123,8 @@ public record UpgradeOptions(
         keyStatement,
         isDryRun,
         newRenames,
-        newDefaults);
+        newDefaults,
+        latencyMillis);
   }
 
   private UpgradeOptions withConsent(
@@ -118,6 +138,7 @@ public record UpgradeOptions(
         statement,
         isDryRun,
         renames,
-        defaults);
+        defaults,
+        latencyMillis);
   }
 }

@@ -33,6 +33,14 @@ public final class ScheduleRules {
     return computeIntervalLimitNanos(backlogNanos) / EXTENSION_DIVISOR;
   }
 
+  /**
+   * Returns the producers' share of a latency target. It is whole milliseconds, so that their sends
+   * coincide.
+   */
+  public static long computeMaxLingerNanos(long latencyMillis) {
+    return MILLISECONDS.toNanos(latencyMillis * 2 / 5);
+  }
+
   public static boolean extendsIntervals(long backlogNanos) {
     return computeIntervalLimitNanos(backlogNanos) >= MAX_NORMAL_INTERVAL_NANOS;
   }

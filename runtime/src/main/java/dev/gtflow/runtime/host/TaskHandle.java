@@ -226,6 +226,10 @@ final class TaskHandle {
     }
   }
 
+  void setLatencyBudget(LatencyBudget budget) {
+    mailbox.setLatencyBudget(budget);
+  }
+
   /** Tells the task of each receiving group in which an owner has changed. */
   void updateReceivers() {
     for (ChannelPlan channel : isStopped() ? List.<ChannelPlan>of() : spec.getOutboundChannels()) {

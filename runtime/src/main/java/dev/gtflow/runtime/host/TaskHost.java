@@ -21,6 +21,7 @@ import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.StateMemory;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,7 @@ public final class TaskHost {
   private final JobFlusher flusher;
   private final long wallClockOffsetNanos;
   private final List<Cancellable> listeners = new ArrayList<>();
+  private final Map<Long, LatencyBudget> budgetsByJob = new HashMap<>();
   private final StandbyTable standbys;
   private final JobEvictor evictor;
   private final boolean hasHotStandbys;
@@ -114,6 +116,11 @@ public final class TaskHost {
     return evictor;
   }
 
+  /** Returns how long this node's journals may delay the job's checkpoints, wherever it runs. */
+  public long getMaxSyncDelayNanos(long jobId) {
+    return getLatencyBudget(jobId).getMaxSyncDelayNanos();
+  }
+
   /** Returns the load of each running task since the previous call. */
   public List<TaskLoad> sampleLoads() {
     return tasks.getAll().stream().flatMap(task -> task.sampleLoad().stream()).toList();
@@ -155,6 +162,7 @@ public final class TaskHost {
 
   private void applyAssignments() {
     services.getMainLoop().checkCurrentThread();
+    budgetsByJob.clear();
     Map<TaskId, Long> assignedEpochs = new LinkedHashMap<>();
     for (TaskAssignment assignment : services.cluster().getLocalAssignments()) {
       assignedEpochs.put(assignment.task(), assignment.epoch());
@@ -178,7 +186,22 @@ public final class TaskHost {
     standbys.updateHotStandbys(hasHotStandbys);
     tasks.getAll().forEach(TaskHandle::updatePhase);
     tasks.getAll().forEach(TaskHandle::updateReceivers);
+    tasks
+        .getAll()
+        .forEach(task -> task.setLatencyBudget(getLatencyBudget(task.getSpec().id().jobId())));
     frameDispatcher.retryEarlyFrames();
+  }
+
+  private LatencyBudget getLatencyBudget(long jobId) {
+    return budgetsByJob.computeIfAbsent(
+        jobId,
+        unused ->
+            services
+                .cluster()
+                .findJob(jobId)
+                .map(JobDefinitions::decodeDefinition)
+                .map(LatencyBudget::computeBudget)
+                .orElse(LatencyBudget.UNLIMITED));
   }
 
   private Standby createStandby(TaskSpec spec) {

@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.host;
 
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.env.Network;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds a task's actions on the main loop, and decides when to wake the task. Batched input waits
  * for the next tick, so one wake-up processes it and checkpoints it. An idle task has no ticks.
+ * Under a latency target, input and changes also cause early ticks.
  */
 final class TaskMailbox {
   private static final long MAX_PENDING_BYTES = 64 << 20;
@@ -45,6 +47,9 @@ final class TaskMailbox {
   private boolean isTickRequested;
   private int idleTickCount;
   private boolean isDeliveryScheduled;
+  private LatencyBudget budget = LatencyBudget.UNLIMITED;
+  private long lastTickNanos = Network.NEVER;
+  private boolean isEarlyTickScheduled;
 
   TaskMailbox(EventLoop mainLoop, TickSchedule ticks, int wakeUpBytes) {
     this.mainLoop = mainLoop;
@@ -58,6 +63,10 @@ final class TaskMailbox {
     recipient = new Recipient(taskLoop, onTick);
     openNanos = mainLoop.nowNanos();
     scheduleDelivery();
+  }
+
+  void setLatencyBudget(LatencyBudget newBudget) {
+    budget = newBudget;
   }
 
   /** Returns false, without adding the action, if the mailbox is full. */
@@ -75,8 +84,11 @@ final class TaskMailbox {
     heldActions.add(new HeldAction(action, byteCount + ACTION_OVERHEAD_BYTES));
     heldBytes += byteCount + ACTION_OVERHEAD_BYTES;
     pendingBytes.addAndGet(byteCount + ACTION_OVERHEAD_BYTES);
-    if (isBatched) {
+    if (isBatched && byteCount > 0) {
       scheduleTick();
+    } else if (isBatched) {
+      // An acknowledgment or a probe has no records that a latency target would apply to.
+      scheduleRegularTick();
     }
     if (!isBatched || heldBytes >= wakeUpBytes) {
       scheduleDelivery();
@@ -93,6 +105,19 @@ final class TaskMailbox {
   }
 
   void scheduleTick() {
+    scheduleRegularTick();
+    if (isOpen() && !isEarlyTickScheduled && budget.windowNanos() < ticks.intervalNanos()) {
+      isEarlyTickScheduled = true;
+      mainLoop.schedule(
+          ticks.getEarlyDelayNanos(budget, mainLoop.nowNanos(), lastTickNanos),
+          () -> {
+            isEarlyTickScheduled = false;
+            deliverTickIfRequested();
+          });
+    }
+  }
+
+  private void scheduleRegularTick() {
     isTickRequested = isOpen();
     startTickTimer();
   }
@@ -102,20 +127,25 @@ final class TaskMailbox {
       isTickScheduled = true;
       tickIntervalNanos = ticks.getExtendedIntervalNanos();
       long nowNanos = mainLoop.nowNanos();
-      mainLoop.schedule(ticks.getDelayNanos(nowNanos, nowNanos - openNanos), this::deliverTick);
+      mainLoop.schedule(ticks.getDelayNanos(nowNanos, nowNanos - openNanos), this::handleTickTimer);
     }
   }
 
-  private void deliverTick() {
+  private void handleTickTimer() {
     isTickScheduled = false;
+    deliverTickIfRequested();
+    if (idleTickCount++ < MAX_IDLE_TICK_COUNT) {
+      startTickTimer();
+    }
+  }
+
+  private void deliverTickIfRequested() {
     if (isTickRequested) {
       isTickRequested = false;
       idleTickCount = 0;
+      lastTickNanos = mainLoop.nowNanos();
       heldActions.add(new HeldAction(Objects.requireNonNull(recipient).onTick(), 0));
       deliverHeldActions();
-    }
-    if (idleTickCount++ < MAX_IDLE_TICK_COUNT) {
-      startTickTimer();
     }
   }
 

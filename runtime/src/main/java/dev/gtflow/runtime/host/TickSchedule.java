@@ -16,8 +16,7 @@ record TickSchedule(long intervalNanos, long wallClockOffsetNanos, LongSupplier 
   private static final int FIRST_TICK_DIVISOR = 8;
 
   long getExtendedIntervalNanos() {
-    return intervalNanos
-        * Math.max(1, Long.highestOneBit(intervalLimit.getAsLong() / intervalNanos));
+    return extendPeriod(intervalNanos);
   }
 
   /**
@@ -29,5 +28,21 @@ record TickSchedule(long intervalNanos, long wallClockOffsetNanos, LongSupplier 
     return Math.min(
         extendedNanos - Math.floorMod(nowNanos + wallClockOffsetNanos, extendedNanos),
         Math.max(intervalNanos / FIRST_TICK_DIVISOR, runningNanos));
+  }
+
+  /**
+   * Returns the time until an early tick: almost none if the present window of {@code budget} has
+   * had no tick, and else the rest of it. Overload extends windows as it does intervals.
+   */
+  long getEarlyDelayNanos(LatencyBudget budget, long nowNanos, long lastTickNanos) {
+    long windowNanos = extendPeriod(budget.windowNanos());
+    long elapsedNanos = Math.floorMod(nowNanos + wallClockOffsetNanos, windowNanos);
+    return lastTickNanos < nowNanos - elapsedNanos
+        ? budget.getGatherNanos()
+        : windowNanos - elapsedNanos;
+  }
+
+  private long extendPeriod(long periodNanos) {
+    return periodNanos * Math.max(1, Long.highestOneBit(intervalLimit.getAsLong() / periodNanos));
   }
 }

@@ -318,7 +318,8 @@ public final class CopyJobCluster {
         List.of(),
         base.sinkClock(),
         /* regroupingId= */ 0,
-        base.plan().options().firstGroupId());
+        base.plan().options().firstGroupId(),
+        /* latencyMillis= */ 0);
   }
 
   private void publishJob(JobState state, List<ExecutionPlan> allPlans, JobDefinition definition) {

@@ -9,6 +9,7 @@ import dev.gtflow.api.internal.plan.SinkClock;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.DeployJob;
 import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.admin.Latencies;
 import dev.gtflow.protocol.admin.Names;
 import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.JobInfo;
@@ -111,6 +112,7 @@ final class Deployment {
                 options.isFusionEnabled(),
                 0));
     checkRetention(plan, options.retentionMillis());
+    Latencies.checkMillis(options.latencyMillis());
     TaskLimit.checkDefinitionSize(plan, List.of(), options.parameters(), JobCatalog.JOB_CONFLICT);
     return plan;
   }
@@ -144,7 +146,8 @@ final class Deployment {
                 List.of(),
                 SinkClock.DEFAULT,
                 /* regroupingId= */ 0,
-                /* firstProducerGroupId= */ 0));
+                /* firstProducerGroupId= */ 0,
+                request.options().latencyMillis()));
     return job == null
         ? context
             .getJobCatalog()

@@ -12,6 +12,7 @@ import dev.gtflow.api.internal.plan.Migration;
 import dev.gtflow.api.internal.plan.Reconfiguration;
 import dev.gtflow.api.internal.plan.StateConflict;
 import dev.gtflow.protocol.admin.AdminErrors;
+import dev.gtflow.protocol.admin.Latencies;
 import dev.gtflow.protocol.admin.UpgradeJob;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.cluster.JobInfo;
@@ -33,8 +34,8 @@ import java.util.stream.Stream;
 
 /**
  * Checks and stores a job's new code while the old code runs, then begins the change that {@link
- * ReconfigurationDriver} carries through, and awaits its outcome. A change of retention alone is
- * one commit, which stores no jar and restarts no task.
+ * ReconfigurationDriver} carries through, and awaits its outcome. A change of only retention or
+ * latency is one commit, which stores no jar and restarts no task.
  */
 final class Upgrade {
   /** The plan of the new code, and the state on which its tasks refuse the upgrade. */
@@ -50,6 +51,7 @@ final class Upgrade {
   private final JobDefinition oldDefinition;
   private final Map<String, String> parameters;
   private final Map<String, Long> retentionMillis;
+  private final long latencyMillis;
 
   Upgrade(
       AdminContext context,
@@ -64,6 +66,10 @@ final class Upgrade {
     oldDefinition = JobDefinitions.decodeDefinition(context.getJob(request.job()));
     parameters = mergeSettings(oldDefinition.parameters(), options.parameters());
     retentionMillis = mergeSettings(oldDefinition.retentionMillis(), options.retentionMillis());
+    latencyMillis =
+        options
+            .latencyMillis()
+            .orElse(options.isReset() ? Latencies.NONE : oldDefinition.latencyMillis());
   }
 
   CompletableFuture<?> start() {
@@ -76,15 +82,17 @@ final class Upgrade {
             && options.defaults().isEmpty();
     if (uploadedJar.isEmpty()) {
       return keepsCodeSettings
-          ? changeRetention()
+          ? changeSettings()
           : fetchOldJar(isActive).thenCompose(jar -> changeCode(jar, /* isOldJar= */ true));
     }
-    boolean changesOnlyRetention = keepsCodeSettings && !options.retentionMillis().isEmpty();
+    boolean changesOnlySettings =
+        keepsCodeSettings
+            && (!options.retentionMillis().isEmpty() || options.latencyMillis().isPresent());
     return matchesOldJar(uploadedJar.get())
         .thenCompose(
             isOldJar ->
-                isOldJar && changesOnlyRetention
-                    ? changeRetention()
+                isOldJar && changesOnlySettings
+                    ? changeSettings()
                     : changeCode(uploadedJar.get(), isOldJar));
   }
 
@@ -111,9 +119,10 @@ final class Upgrade {
         : CompletableFuture.completedFuture(false);
   }
 
-  private CompletableFuture<Void> changeRetention() {
+  private CompletableFuture<Void> changeSettings() {
     try {
       Deployment.checkRetention(oldDefinition.plan(), retentionMillis);
+      Latencies.checkMillis(latencyMillis);
     } catch (IllegalArgumentException e) {
       throw JobBuilder.convertFailure(e);
     }
@@ -121,12 +130,12 @@ final class Upgrade {
     return options.isDryRun()
         ? check
         : check
-            .thenCompose(checked -> context.retryConflicts(isActive, this::storeRetention))
+            .thenCompose(checked -> context.retryConflicts(isActive, this::storeSettings))
             .thenRun(() -> {});
   }
 
   /** Commits even equal settings, which cancels an earlier upgrade that has not yet begun. */
-  private CompletableFuture<JobInfo> storeRetention() {
+  private CompletableFuture<JobInfo> storeSettings() {
     JobInfo job = context.getJob(request.job());
     if (hasBegun(job)) {
       return CompletableFuture.completedFuture(job);
@@ -134,7 +143,7 @@ final class Upgrade {
     requireUnchanged(job);
     JobDefinition definition =
         oldDefinition
-            .withRetention(retentionMillis)
+            .withSettings(retentionMillis, latencyMillis)
             .finishReconfiguration(request.operationId(), "", Optional.empty());
     return context
         .getJobCatalog()
@@ -265,6 +274,7 @@ final class Upgrade {
         UpgradePlanner.planUpgrade(
             oldDefinition, graph, new MigrationRules(options.renames(), options.defaults()));
     Deployment.checkRetention(result.plan(), selectRetention(result));
+    Latencies.checkMillis(latencyMillis);
     List<ExecutionPlan> retiredPlans = new ArrayList<>(oldDefinition.retiredPlans());
     result.migration().ifPresent(unused -> retiredPlans.add(oldDefinition.plan()));
     TaskLimit.checkDefinitionSize(result.plan(), retiredPlans, parameters, AdminErrors.INVALID_JOB);
@@ -327,7 +337,8 @@ final class Upgrade {
             /* checksGrouping= */ false,
             /* carriesEvents= */ false,
             options.allowsRegrouping(),
-            code.conflicts());
+            code.conflicts(),
+            latencyMillis);
     return new ReconfigurationSteps(context)
         .beginChange(job, request.operationId(), plan.plan(), Optional.of(upgrade), mustDrain)
         .exceptionally(

@@ -402,6 +402,7 @@ class EarlierReleaseJobTest {
             List.of(),
             deployed.sinkClock(),
             /* regroupingId= */ 0,
+            0,
             0);
     List<TaskGroup> groups = new ArrayList<>(JobDefinitions.listChainGroups(definition.plan()));
     groups.addAll(ReconfigurationSteps.listUsedGroups(job, definition));

@@ -93,6 +93,7 @@ class UpgradeLimitTest {
                     List.of(),
                     deployed.sinkClock(),
                     /* regroupingId= */ 0,
+                    0,
                     0),
                 newPlan);
 

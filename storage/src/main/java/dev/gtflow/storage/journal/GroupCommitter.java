@@ -1,6 +1,7 @@
 package dev.gtflow.storage.journal;
 
 import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.MemoryBudget;
@@ -44,6 +45,8 @@ final class GroupCommitter {
     final List<Runnable> callbacks = new ArrayList<>();
     long byteCount;
     long firstShardNanos;
+    long maxDelayNanos = MAX_DELAY_NANOS;
+    Cancellable delayTimer = Cancellable.NONE;
     boolean hasNewShards;
     boolean isRequired;
   }
@@ -161,6 +164,18 @@ final class GroupCommitter {
     }
   }
 
+  /** Shortens the next batch's wait for the shards of other logs. */
+  void limitDelay(long delayNanos) {
+    if (delayNanos < collecting.maxDelayNanos) {
+      collecting.maxDelayNanos = delayNanos;
+      if (collecting.delayTimer != Cancellable.NONE) {
+        collecting.delayTimer.cancel();
+        collecting.delayTimer = Cancellable.NONE;
+        mainLoop.execute(this::startWriteAfterDelay);
+      }
+    }
+  }
+
   /** Runs {@code callback} once all earlier marks are durable, and shards durable or dropped. */
   void awaitCommit(Runnable callback) {
     collecting.callbacks.add(callback);
@@ -205,10 +220,10 @@ final class GroupCommitter {
    */
   private void startWriteAfterDelay() {
     long delayNanos =
-        Math.min(MAX_DELAY_NANOS, (index.getAllMarks().size() - 1) * DELAY_NANOS_PER_LOG);
+        Math.min(collecting.maxDelayNanos, (index.getAllMarks().size() - 1) * DELAY_NANOS_PER_LOG);
     long remainingNanos = collecting.firstShardNanos + delayNanos - mainLoop.nowNanos();
     if (collecting.hasNewShards && collecting.byteCount < MAX_DELAYED_BYTES && remainingNanos > 0) {
-      mainLoop.schedule(remainingNanos, this::startWrite);
+      collecting.delayTimer = mainLoop.schedule(remainingNanos, this::startWrite);
     } else {
       startWrite();
     }

@@ -325,6 +325,11 @@ public final class Journal {
     committer.awaitCommit(() -> callback.accept(isStoredOrDeleted(segment, entryIndex)));
   }
 
+  /** Starts to write the queued shards at most {@code delayNanos} after the first of them. */
+  public void limitSyncDelay(long delayNanos) {
+    committer.limitDelay(delayNanos);
+  }
+
   /** Returns whether {@link #appendToExtent} is at its bound, so that requests must be dropped. */
   public boolean isExtentQueueFull() {
     return extentAppender.isOverloaded();

@@ -4,6 +4,7 @@ import dev.gtflow.protocol.admin.DiskUsage;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.LogCatalog;
+import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.metrics.Metrics;
@@ -18,6 +19,7 @@ import dev.gtflow.storage.witness.PositionWitness;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /**
  * A node's storage: the logs that it owns and, on a server, the shards that it holds. Main loop
@@ -90,6 +92,11 @@ public final class Storage {
   /** See {@link ShardServer#hasDurableEntriesBeyondTakeover}. */
   public boolean hasDurableEntriesBeyondTakeover(boolean includesCopies) {
     return shardServer.hasDurableEntriesBeyondTakeover(includesCopies);
+  }
+
+  /** See {@link ShardServer#setSyncDelayLimit}. */
+  public void setSyncDelayLimit(ToLongFunction<LogId> limitNanos) {
+    shardServer.setSyncDelayLimit(limitNanos);
   }
 
   public StripedLogService getLogService() {

@@ -43,6 +43,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +83,7 @@ public final class ShardServer {
   private final List<Journal> journals = new ArrayList<>();
   private final Map<ReplyPath, List<AppendResult>> unsentResults = new LinkedHashMap<>();
   private Optional<DiskMonitor> monitor = Optional.empty();
+  private ToLongFunction<LogId> syncDelayLimitNanos = log -> Long.MAX_VALUE;
   private @Nullable Member identity;
   private boolean isCollectionScheduled;
   private boolean isReportScheduled;
@@ -104,6 +106,11 @@ public final class ShardServer {
     loop = environment.getMainLoop();
     retention = new ShardRetention(view, catalog);
     restoreBudget = environment.getMemoryBudget().createShare();
+  }
+
+  /** Bounds, for each log, how long a shard waits for others with which it could share a sync. */
+  public void setSyncDelayLimit(ToLongFunction<LogId> limitNanos) {
+    syncDelayLimitNanos = limitNanos;
   }
 
   /** Loads the journals, and changes no file. */
@@ -236,6 +243,7 @@ public final class ShardServer {
           append.marks(),
           isDurable ->
               sendResult(path, append, isDurable ? AppendStatus.DURABLE : AppendStatus.DISK_FULL));
+      journal.limitSyncDelay(syncDelayLimitNanos.applyAsLong(append.segment().log()));
     } else {
       sendResult(path, append, AppendStatus.OVERLOADED);
     }

@@ -4,7 +4,9 @@ import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -44,6 +46,20 @@ public record ExecutionPlan(JobGraph graph, PlanOptions options, List<ChainPlan>
 
   public int countTasks() {
     return chains.stream().mapToInt(ChainPlan::partitionCount).sum();
+  }
+
+  /** Counts the tasks on the longest path from a source to a sink. */
+  public int computeDepth() {
+    Map<Integer, Integer> depthsByGroup = new HashMap<>();
+    for (ChainPlan chain : chains) {
+      int senderDepth =
+          chain.inboundChannels().stream()
+              .mapToInt(channel -> depthsByGroup.getOrDefault(channel.fromGroupId(), 0))
+              .max()
+              .orElse(0);
+      depthsByGroup.put(chain.groupId(), senderDepth + 1);
+    }
+    return depthsByGroup.values().stream().max(Integer::compare).orElse(0);
   }
 
   public Optional<Stage> findSink(String sinkName) {

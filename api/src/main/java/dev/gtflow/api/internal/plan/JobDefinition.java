@@ -24,6 +24,7 @@ import java.util.stream.Stream;
  * @param regroupingId identifies the last upgrade that allowed a regrouping, or is 0
  * @param firstProducerGroupId the tasks of earlier groups have passed their producers' positions to
  *     their children. Below format level 4, retired tasks kept them
+ * @param latencyMillis the target from send to committed output, or 0 for none
  */
 public record JobDefinition(
     int formatVersion,
@@ -38,7 +39,8 @@ public record JobDefinition(
     @Since(2) List<Migration> migrations,
     @Since(3) SinkClock sinkClock,
     @Since(3) long regroupingId,
-    @Since(4) int firstProducerGroupId) {
+    @Since(4) int firstProducerGroupId,
+    @Since(4) long latencyMillis) {
 
   public static final int FORMAT_VERSION = 2;
 
@@ -70,6 +72,7 @@ public record JobDefinition(
         List.of(),
         List.of(),
         SinkClock.DEFAULT,
+        0,
         0,
         0);
   }
@@ -137,7 +140,8 @@ public record JobDefinition(
     return reconfiguration.orElseThrow().plan().findChain(plan.chains().get(0).groupId()).isEmpty();
   }
 
-  public JobDefinition withRetention(Map<String, Long> newRetentionMillis) {
+  /** Replaces the settings that running tasks follow without a restart. */
+  public JobDefinition withSettings(Map<String, Long> newRetentionMillis, long newLatencyMillis) {
     return new JobDefinition(
         formatVersion,
         deploymentId,
@@ -151,7 +155,8 @@ public record JobDefinition(
         migrations,
         sinkClock,
         regroupingId,
-        firstProducerGroupId);
+        firstProducerGroupId,
+        newLatencyMillis);
   }
 
   /** Returns the definition of a job that is restored from a backup of this one. */
@@ -171,7 +176,8 @@ public record JobDefinition(
         migrations,
         sinkClock,
         regroupingId,
-        firstProducerGroupId);
+        firstProducerGroupId,
+        latencyMillis);
   }
 
   public JobDefinition withSinkClock(SinkClock clock) {
@@ -188,7 +194,8 @@ public record JobDefinition(
         migrations,
         clock,
         regroupingId,
-        firstProducerGroupId);
+        firstProducerGroupId,
+        latencyMillis);
   }
 
   public JobDefinition withReconfiguration(Reconfiguration change) {
@@ -208,7 +215,8 @@ public record JobDefinition(
             .toList(),
         sinkClock,
         regroupingId,
-        firstProducerGroupId);
+        firstProducerGroupId,
+        latencyMillis);
   }
 
   /** Returns the definition after the unfinished change has succeeded. */
@@ -227,7 +235,8 @@ public record JobDefinition(
                     false,
                     false,
                     false,
-                    List.of()));
+                    List.of(),
+                    latencyMillis));
     List<ExecutionPlan> retired = new ArrayList<>(retiredPlans);
     if (isReplacingTasks()) {
       retired.add(plan);
@@ -245,7 +254,8 @@ public record JobDefinition(
             Stream.concat(migrations.stream(), change.findMigration().stream()).toList(),
             sinkClock,
             code.allowsRegrouping() ? change.operationId() : regroupingId,
-            isReplacingTasks() ? plan.computeNextGroupId() : firstProducerGroupId)
+            isReplacingTasks() ? plan.computeNextGroupId() : firstProducerGroupId,
+            code.latencyMillis())
         .finishReconfiguration(change.operationId(), "", Optional.empty());
   }
 

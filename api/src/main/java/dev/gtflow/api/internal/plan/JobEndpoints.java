@@ -22,7 +22,8 @@ public record JobEndpoints(
     List<JobOrigin> origins,
     List<SchemaChange> schemaChanges,
     int firstProducerGroupId,
-    boolean hasIdleTimers) {
+    boolean hasIdleTimers,
+    long latencyMillis) {
   /** What one migration did to a sink, or to the class names of a source. */
   public record SchemaChange(String sinkName, Migration migration, Schema from, Schema to) {}
 
@@ -84,7 +85,8 @@ public record JobEndpoints(
         definition.firstProducerGroupId(),
         plan.graph().stages().stream()
             .flatMap(stage -> stage.states().stream())
-            .anyMatch(state -> state.kind() == StateSpec.Kind.IDLE_TIMER));
+            .anyMatch(state -> state.kind() == StateSpec.Kind.IDLE_TIMER),
+        definition.latencyMillis());
   }
 
   private static List<Endpoint> listEndpoints(

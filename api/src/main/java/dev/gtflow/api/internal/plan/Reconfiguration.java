@@ -43,7 +43,8 @@ public record Reconfiguration(
       @Since(3) boolean checksGrouping,
       @Since(3) boolean carriesEvents,
       @Since(3) boolean allowsRegrouping,
-      @Since(4) List<StateConflict> conflicts) {}
+      @Since(4) List<StateConflict> conflicts,
+      @Since(4) long latencyMillis) {}
 
   public Optional<Migration> findMigration() {
     return upgrade.flatMap(Upgrade::migration);
