@@ -27,6 +27,7 @@ enum Feature {
   STATE_IMPORT("runtime.restore.StateImport#importPartition"),
   STATE_MIGRATION("runtime.chain.StateMigration#convertState"),
   RELAYED_FRAME("protocol.overlay.Overlay#forwardFrame"),
+  RELAYED_MULTICAST("protocol.overlay.Overlay#splitMulticast"),
   RELAY_TIMEOUT("protocol.overlay.Overlay#handleTimeout"),
   RELAY_DETOUR("protocol.overlay.RelaySelector#findDetour"),
   PRODUCER_IMPORT("runtime.source.ProducerImport$MergedRow#toRow"),

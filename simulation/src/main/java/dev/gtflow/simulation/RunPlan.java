@@ -25,9 +25,9 @@ record RunPlan(
           Topology.AUTO,
           Topology.AUTO,
           Topology.AUTO,
-          Topology.PAIRS,
           Topology.CELLS,
-          Topology.GRID);
+          Topology.CELLS,
+          Topology.CELLS);
 
   private static final List<Long> SMALL_STATE_LIMITS =
       List.of(384L << 10, 512L << 10, 1L << 20, 1L << 30);

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * A busy job on one-core machines whose packets cost what they cost on real ones. It prints the
- * figures of journal/overlay.md for {@code -DmachineCount=N -Dtopology=direct|grid|cells|pairs}.
+ * figures of journal/overlay.md for {@code -DmachineCount=N -Dtopology=direct|cells}.
  */
 @Tag("slow")
 class MessageLoadTest {
@@ -173,7 +173,15 @@ class MessageLoadTest {
         } else if (sample.name().equals("gtflow_phases_total") && labels.contains("quorum")) {
           totals.merge(
               "quorums below %5s ms".formatted(labels.get(5)), sample.value(), Double::sum);
-        } else if (sample.name().matches("gtflow_(relay_timeouts|log_segments_started)_total")) {
+        } else if (sample.name().equals("gtflow_phases_total") && labels.contains("write queue")) {
+          totals.merge("passes of " + labels.get(3), sample.value(), Double::sum);
+        } else if (sample.name().equals("gtflow_phase_microseconds_total")
+            && labels.contains("quorum")) {
+          totals.merge("ms until quorums", sample.value() / 1000, Double::sum);
+        } else if (sample
+            .name()
+            .matches(
+                "gtflow_(relay_timeouts|log_segments_started|journal_syncs|checkpoints)_total")) {
           totals.merge(sample.name(), sample.value(), Double::sum);
         }
       }

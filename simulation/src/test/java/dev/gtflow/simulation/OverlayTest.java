@@ -48,16 +48,14 @@ class OverlayTest {
   @MessageType(id = 902)
   record Query() implements Message {}
 
+  @MessageType(id = 903)
+  record Part(int number, Bytes commonPadding, int targetIndex) implements Message {}
+
   private final Simulator simulator = new Simulator(1);
   private final List<Endpoint> endpoints = new ArrayList<>();
 
   @ParameterizedTest
-  @CsvSource({
-    "DIRECT, 99, 198, 198",
-    "GRID, 30, 80, 120",
-    "PAIRS, 30, 24, 120",
-    "AUTO, 30, 12, 120"
-  })
+  @CsvSource({"DIRECT, 99, 198, 198", "AUTO, 30, 12, 120"})
   void boundsTheWritesAndConnectionsOfAnAllToAllRound(
       Topology topology, int maxPeerCount, int maxMeanWriteCount, int maxWriteCount) {
     startCluster(100, 0, topology);
@@ -77,6 +75,69 @@ class OverlayTest {
     assertThat(writes.getAverage()).isLessThanOrEqualTo(maxMeanWriteCount);
     assertThat(writes.getMax()).isLessThanOrEqualTo(maxWriteCount);
     assertThat(countMostPeers(endpoints)).isLessThanOrEqualTo(maxPeerCount);
+  }
+
+  @Test
+  void sendsAMulticastsCommonComponentsOnceForEachCell() {
+    startConnectedCluster();
+    Endpoint origin = endpoints.get(15);
+    long byteCount = origin.process.getNetwork().getSentByteCount();
+
+    origin.sendMulticast(1, 1000);
+    runMillis(60);
+
+    assertEachEndpointHasItsPart(1);
+    assertThat(origin.process.getNetwork().getSentByteCount() - byteCount)
+        .isBetween(10_000L, 12_000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 20})
+  void repeatsAMulticastThatAPausedRelayHolds(int relayIndex) {
+    startConnectedCluster();
+    Endpoint relay = endpoints.get(relayIndex);
+    relay.process.pause();
+
+    endpoints.get(15).sendMulticast(1, 0);
+    runMillis(1500);
+
+    endpoints.remove(relay);
+    assertEachEndpointHasItsPart(1);
+  }
+
+  @Test
+  void deliversAWaveOfMulticastsInOneBundleAndLateOnesInAnother() {
+    startClusterWithWaves();
+    Endpoint target = endpoints.get(25);
+
+    endpoints.forEach(origin -> origin.sendMulticast(1, 0));
+    runMillis(25);
+    assertThat(target.parts).hasSize(100);
+    for (int originIndex : List.of(35, 45, 55)) {
+      endpoints.get(originIndex).sendMulticast(2, 0);
+      runMillis(10);
+    }
+    runMillis(40);
+
+    assertThat(target.parts).hasSize(103);
+    assertThat(target.partArrivalMillis).hasSize(2);
+  }
+
+  @Test
+  void givesNoReceiptForAFrameThatWaitsForAWave() {
+    startClusterWithWaves();
+    Endpoint target = endpoints.get(25);
+    endpoints.get(15).sendMulticast(1, 0);
+    runMillis(10);
+    // This makes relay 20 write to relay 10 at once.
+    endpoints.get(20).sendMulticast(2, 0);
+    runMillis(10);
+    assertThat(target.parts).isEmpty();
+
+    endpoints.get(20).process.kill();
+    runMillis(200);
+
+    assertThat(target.parts).contains(new Part(1, Bytes.EMPTY, 25));
   }
 
   @Test
@@ -134,7 +195,7 @@ class OverlayTest {
     assertThat(endpoints.get(10).process.getNetwork().getReceivedByteCount()).isLessThan(2_000_000);
     long relayedBytes = endpoints.get(17).process.getNetwork().getReceivedByteCount();
     origin.sendRequest(endpoints.get(27), 2);
-    runMillis(30);
+    runMillis(120);
     assertThat(origin.countRepliers(2)).isOne();
     assertThat(endpoints.get(17).process.getNetwork().getReceivedByteCount())
         .as("a small frame keeps its relays")
@@ -168,25 +229,6 @@ class OverlayTest {
     origin.sendRequest(endpoints.get(25), 8, 5000, Route.PRIMARY);
     runMillis(30);
     assertThat(relay.process.getNetwork().getReceivedByteCount() - byteCount).isGreaterThan(5000);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {10, 11, 20, 21})
-  void onePausedRelayDelaysNoFrameOfPairs(int relayIndex) {
-    startCluster(100, 0, Topology.PAIRS);
-    runMillis(4000);
-    endpoints.get(15).sendRequest(endpoints.get(25), 1);
-    runMillis(100);
-    endpoints.get(relayIndex).process.pause();
-
-    endpoints.get(15).sendRequest(endpoints.get(25), 2);
-    runMillis(30);
-    assertThat(endpoints.get(15).countRepliers(2)).isOne();
-    runMillis(2000);
-    endpoints.get(relayIndex).process.resume();
-    runMillis(2000);
-
-    assertThat(endpoints.get(25).requests).containsExactly(1, 2);
   }
 
   @Test
@@ -327,6 +369,27 @@ class OverlayTest {
     assertThat(reply).isCompletedExceptionally();
   }
 
+  private void assertEachEndpointHasItsPart(int number) {
+    for (Endpoint endpoint : endpoints) {
+      assertThat(endpoint.parts)
+          .isNotEmpty()
+          .allMatch(
+              part -> part.number() == number && part.targetIndex() == endpoint.node.startId() - 1);
+    }
+  }
+
+  private void startClusterWithWaves() {
+    startConnectedCluster();
+    for (int tick = 0; tick < 4; tick++) {
+      endpoints.forEach(origin -> origin.sendMulticast(0, 0));
+      runMillis(250);
+    }
+    for (Endpoint endpoint : endpoints) {
+      endpoint.parts.clear();
+      endpoint.partArrivalMillis.clear();
+    }
+  }
+
   private void startConnectedCluster() {
     startCluster(100, 0, Topology.AUTO);
     runMillis(4000);
@@ -380,6 +443,8 @@ class OverlayTest {
     final List<NodeInfo> knownNodes = new ArrayList<>();
     final List<Runnable> listeners = new ArrayList<>();
     final List<Integer> requests = new ArrayList<>();
+    final List<Part> parts = new ArrayList<>();
+    final Set<Long> partArrivalMillis = new HashSet<>();
     final Set<ReceivedReply> replies = new HashSet<>();
     final Set<String> silentNodeIds = new HashSet<>();
     long historyId;
@@ -403,6 +468,13 @@ class OverlayTest {
             requests.add(request.number());
             messenger.send(peer, new Reply(request.number()), messenger.getInboundRoute());
           });
+      messenger.subscribe(
+          Part.class,
+          Permission.NODE,
+          (peer, part) -> {
+            parts.add(part);
+            partArrivalMillis.add(simulator.nowNanos() / 1_000_000);
+          });
       messenger.serve(
           Query.class,
           Permission.NODE,
@@ -420,6 +492,18 @@ class OverlayTest {
     void sendRequest(Endpoint target, int number, int paddingBytes, Route route) {
       Request request = new Request(number, Bytes.wrap(new byte[paddingBytes]));
       process.getMainLoop().execute(() -> messenger.send(target.getAddress(), request, route));
+    }
+
+    void sendMulticast(int number, int paddingBytes) {
+      Bytes padding = Bytes.wrap(new byte[paddingBytes]);
+      List<Peer> targets = endpoints.stream().map(Endpoint::getAddress).toList();
+      List<Part> messages =
+          IntStream.range(0, targets.size())
+              .mapToObj(index -> new Part(number, padding, index))
+              .toList();
+      process
+          .getMainLoop()
+          .execute(() -> messenger.sendMulticast(targets, messages, 2, Route.PRIMARY));
     }
 
     CompletableFuture<Reply> call(Endpoint target) {

@@ -34,6 +34,11 @@ final class CellMap {
   /** A node and its position. A map has one instance for each node. */
   static final class Entry {
     final NodeInfo node;
+
+    // Copies, since each frame would otherwise miss the cache for {@code node} too.
+    final long startId;
+    final Peer address;
+    final boolean isRunning;
     final int cell;
     final int column;
 
@@ -42,6 +47,9 @@ final class CellMap {
 
     private Entry(NodeInfo node, int cell, int column, boolean isCombined) {
       this.node = node;
+      startId = node.startId();
+      address = node.address();
+      isRunning = node.isRunning();
       this.cell = cell;
       this.column = column;
       this.isCombined = isCombined;
@@ -66,7 +74,7 @@ final class CellMap {
         switch (topology) {
           case AUTO -> servers.size() >= MIN_LARGE_SERVER_COUNT;
           case DIRECT -> false;
-          case GRID, CELLS, PAIRS -> !servers.isEmpty();
+          case CELLS -> !servers.isEmpty();
         };
     double cellCount = isSparse ? Math.floor(Math.sqrt(nodes.size())) : servers.size();
     columnCount = Math.max(1, (int) Math.ceil(servers.size() / Math.max(1, cellCount)));

@@ -6,25 +6,19 @@ import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.metrics.PhaseTimer;
 import java.util.List;
 
-/** The time of each hop, for the time table. A bundle counts for the stage of its first frame. */
+/** The time of each hop, for the time table. A bundle counts for the stage of its last frame. */
 final class HopTimers {
   private static final List<String> STAGE_NAMES = List.of("uplink", "crossing", "downlink");
 
-  private final List<PhaseTimer> queueTimers;
   private final List<PhaseTimer> roundTripTimers;
   private final PhaseTimer clockAheadTimer;
   private final PhaseTimer clockBehindTimer;
 
   HopTimers(Metrics metrics) {
-    queueTimers = createTimers(metrics, "queue");
-    roundTripTimers = createTimers(metrics, "round trip");
+    roundTripTimers =
+        STAGE_NAMES.stream().map(stage -> new PhaseTimer(metrics, stage, "round trip")).toList();
     clockAheadTimer = new PhaseTimer(metrics, "hop by wall clocks", "positive");
     clockBehindTimer = new PhaseTimer(metrics, "hop by wall clocks", "negative");
-  }
-
-  /** Records how long a bundle's first frame waited for the write. */
-  void recordQueueNanos(int stage, long nanos) {
-    queueTimers.get(Math.min(stage, RoutedFrame.DOWNLINK)).recordNanos(nanos);
   }
 
   /** Records the time until a receipt, less the time for which the neighbor held that. */
@@ -36,9 +30,5 @@ final class HopTimers {
   void recordTransitMillis(long millis) {
     (millis < 0 ? clockBehindTimer : clockAheadTimer)
         .recordNanos(MILLISECONDS.toNanos(Math.abs(millis)));
-  }
-
-  private static List<PhaseTimer> createTimers(Metrics metrics, String phase) {
-    return STAGE_NAMES.stream().map(stage -> new PhaseTimer(metrics, stage, phase)).toList();
   }
 }

@@ -11,6 +11,7 @@ import dev.gtflow.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * of the frames' targets, and a bundle is retained until its receipt, so that it can take another
  * route. A lost bundle on a working link is left to the frames' origins.
  */
-final class Link {
+final class Link extends WriteQueue.Output {
   private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final long MIN_AVOIDANCE_NANOS = SECONDS.toNanos(2);
   private static final long MAX_AVOIDANCE_NANOS = SECONDS.toNanos(64);
@@ -42,14 +43,19 @@ final class Link {
 
   private final LinkTable table;
   private final NodeInfo neighbor;
+  private final long neighborStartId;
+  private final List<WriteQueue.Source> sources =
+      Stream.generate(WriteQueue.Source::new).limit(Traffic.values().length).toList();
   private final Deque<SentBundle> sentBundles = new ArrayDeque<>();
   private Health health = Health.PROMPT;
   private @Nullable WireWriter unsentFrames;
-  private long firstFrameNanos;
-  private int firstFrameStage;
+
+  /** Frames that leave only in a pass of {@link Traffic#SHARD_DOWNLINK}. */
+  private @Nullable WireWriter deferredFrames;
+
+  private int lastFrameStage;
   private int lastBundleBytes = 128;
   private boolean isReceiptUrgent;
-  private boolean isQueuedForFlush;
   private long nextProbeNanos;
   private long avoidanceNanos;
   private long avoidanceEndNanos = Network.NEVER;
@@ -68,6 +74,7 @@ final class Link {
   Link(LinkTable table, NodeInfo neighbor) {
     this.table = table;
     this.neighbor = neighbor;
+    neighborStartId = neighbor.startId();
   }
 
   NodeInfo getNeighbor() {
@@ -101,27 +108,33 @@ final class Link {
   void sendProbe() {
     nextProbeNanos = table.nowNanos() + PROBE_INTERVAL_NANOS;
     isReceiptUrgent = true;
-    queueForFlush(/* isTransit= */ false);
+    queueForFlush();
   }
 
   long getQueuedBytes() {
     return table.getSocketQueueBytes(neighbor);
   }
 
-  /** {@code isTransit} says that the frame has come from another node. */
-  void addFrame(RoutedFrame frame, int stage, boolean isTransit) {
-    if (unsentFrames == null) {
-      unsentFrames = new WireWriter(lastBundleBytes);
-      firstFrameNanos = table.nowNanos();
-      firstFrameStage = stage;
-    }
-    frame.writeTo(unsentFrames, stage);
-    isReceiptUrgent |= frame.targetStartId() != neighbor.startId();
-    if (unsentFrames.getSize() >= MAX_BUNDLE_BYTES) {
-      sendBundle();
+  /** Queues a frame. The caller must add this link to the queue of {@code traffic}. */
+  void addFrame(RoutedFrame frame, int stage, Traffic traffic) {
+    WireWriter frames;
+    if (traffic == Traffic.SHARD_DOWNLINK) {
+      frames = deferredFrames == null ? new WireWriter(lastBundleBytes) : deferredFrames;
+      deferredFrames = frames;
     } else {
-      queueForFlush(isTransit);
+      frames = unsentFrames == null ? new WireWriter(lastBundleBytes) : unsentFrames;
+      unsentFrames = frames;
     }
+    lastFrameStage = stage;
+    frame.writeTo(frames, neighborStartId, stage);
+    isReceiptUrgent |= !frame.isAddressedTo(neighborStartId);
+    if (frames.getSize() >= MAX_BUNDLE_BYTES) {
+      flush(traffic);
+    }
+  }
+
+  WriteQueue.Source getSource(Traffic traffic) {
+    return sources.get(traffic.ordinal());
   }
 
   /** Takes the receipt of {@code bundle}, and schedules this side's. */
@@ -136,18 +149,18 @@ final class Link {
       receivedSequence = bundle.sequence();
       receiveNanos = table.nowNanos();
     }
-    long delayNanos = ReceiptTimeouts.getDelayNanos(bundle.isReceiptUrgent());
-    if (table.nowNanos() + delayNanos < replyDueNanos) {
-      replyDueNanos = table.nowNanos() + delayNanos;
-      replyTimer.cancel();
-      replyTimer = table.schedule(delayNanos, () -> queueForFlush(/* isTransit= */ false));
-    }
+    scheduleReply(ReceiptTimeouts.getDelayNanos(bundle.isReceiptUrgent()));
   }
 
-  /** Writes what is queued, and returns whether there was anything. */
-  boolean flush() {
-    isQueuedForFlush = false;
-    boolean hasOutput = unsentFrames != null || isReceiptUrgent || replyDueNanos != Long.MAX_VALUE;
+  @Override
+  boolean flush(Traffic traffic) {
+    if (traffic == Traffic.SHARD_DOWNLINK) {
+      releaseDeferredFrames();
+    }
+    boolean hasOutput =
+        unsentFrames != null
+            || isReceiptUrgent
+            || (traffic == Traffic.STANDARD && replyDueNanos != Long.MAX_VALUE);
     if (hasOutput) {
       sendBundle();
     }
@@ -157,6 +170,7 @@ final class Link {
   /** Marks the link as silent, and returns the frames for which it has no receipt. */
   List<Bytes> takeUnconfirmedFrames() {
     health = Health.SILENT;
+    releaseDeferredFrames();
     if (unsentFrames != null) {
       Bytes frames = unsentFrames.toBytes();
       table.addRetainedBytes(frames.length());
@@ -173,11 +187,26 @@ final class Link {
     return frames;
   }
 
-  private void queueForFlush(boolean isTransit) {
-    if (!isQueuedForFlush) {
-      isQueuedForFlush = true;
-      table.scheduleFlush(this, isTransit);
+  private void releaseDeferredFrames() {
+    if (deferredFrames != null) {
+      if (unsentFrames != null) {
+        deferredFrames.writeRaw(unsentFrames.toBytes());
+      }
+      unsentFrames = deferredFrames;
+      deferredFrames = null;
     }
+  }
+
+  private void scheduleReply(long delayNanos) {
+    if (table.nowNanos() + delayNanos < replyDueNanos) {
+      replyDueNanos = table.nowNanos() + delayNanos;
+      replyTimer.cancel();
+      replyTimer = table.schedule(delayNanos, this::queueForFlush);
+    }
+  }
+
+  private void queueForFlush() {
+    table.getQueue(Traffic.STANDARD).addOutput(this, /* isTransit= */ false);
   }
 
   private void sendBundle() {
@@ -191,19 +220,25 @@ final class Link {
       lastBundleBytes = Math.max(frames.length(), lastBundleBytes / 2 + 64);
       retainBundle(sequence, frames);
     }
-    if (unsentFrames != null) {
-      table.getTimers().recordQueueNanos(firstFrameStage, table.nowNanos() - firstFrameNanos);
-    }
+    long receipt = computeReceipt();
     table.sendBundle(
-        neighbor,
-        sequence,
-        receivedSequence,
-        table.nowNanos() - receiveNanos,
-        isReceiptUrgent,
-        frames);
+        neighbor, sequence, receipt, table.nowNanos() - receiveNanos, isReceiptUrgent, frames);
     unsentFrames = null;
     isReceiptUrgent = false;
     cancelReply();
+    if (receipt < receivedSequence) {
+      // The frames that it cannot cover yet have waited for part of the delay already.
+      scheduleReply(ReceiptTimeouts.URGENT_DELAY_NANOS / 2);
+    }
+  }
+
+  /** A frame that still waits here would be lost with this process, so no receipt covers it. */
+  private long computeReceipt() {
+    long receipt = receivedSequence;
+    for (WriteQueue.Source source : sources) {
+      receipt = Math.min(receipt, source.getHeldSequence() - 1);
+    }
+    return receipt;
   }
 
   private void retainBundle(long sequence, Bytes frames) {
@@ -216,7 +251,7 @@ final class Link {
     table.addRetainedBytes(retained.length());
     sentBundles.add(
         new SentBundle(
-            sequence, firstFrameStage, table.nowNanos(), dueNanos, isReceiptUrgent, retained));
+            sequence, lastFrameStage, table.nowNanos(), dueNanos, isReceiptUrgent, retained));
     if (dueNanos < timeoutDueNanos) {
       startTimeout(dueNanos);
     }

@@ -1,7 +1,5 @@
 package dev.gtflow.protocol.overlay;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.gtflow.protocol.cluster.ClusterView;
@@ -15,29 +13,13 @@ import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.Bytes;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A node's links, and when they write. All write in one pass, so a receipt leaves together with the
- * frames that it covers. The pause after a pass grows with its writes: more traffic makes bundles
- * larger, and not more frequent.
- */
+/** A node's links, and what they share. */
 final class LinkTable {
-  /** How long a relay waits for the frames of other origins, whose ticks coincide. */
-  private static final long COLLECTION_NANOS = MILLISECONDS.toNanos(3);
-
-  /**
-   * A write costs a small machine 0.1 to 0.2 ms, and its reply as much again. Twice this pause
-   * saves a fifth of the CPU time, but has not run with faults; see journal/overlay.md.
-   */
-  private static final long PAUSE_NANOS_PER_WRITE =
-      MICROSECONDS.toNanos(Long.getLong("gtflow.relayPauseMicros", 500));
-
-  private static final long MIN_PAUSE_NANOS = MILLISECONDS.toNanos(2);
-  private static final long MAX_PAUSE_NANOS = MILLISECONDS.toNanos(40);
   private static final long MAX_RETAINED_BYTES = 16 << 20;
 
   private final Environment environment;
@@ -50,9 +32,8 @@ final class LinkTable {
   private final long maxRetainedBytes;
   private final ReceiptTimeouts timeouts = new ReceiptTimeouts();
   private final LongObjectMap<Link> linksByStartId = new LongObjectHashMap<>();
-  private final List<Link> unflushedLinks = new ArrayList<>();
+  private final List<WriteQueue> queues;
   private long historyId;
-  private long nextFlushNanos;
   private long retainedBytes;
 
   /** Common to all links, since one may be dropped and created again during its neighbor's run. */
@@ -71,21 +52,25 @@ final class LinkTable {
     this.timeoutHandler = timeoutHandler;
     loop = environment.getMainLoop();
     network = environment.getNetwork();
+    queues =
+        Stream.of(Traffic.values())
+            .map(traffic -> new WriteQueue(environment.getMainLoop(), traffic, metrics))
+            .toList();
     maxRetainedBytes =
         Math.min(MAX_RETAINED_BYTES, environment.getMemoryBudget().getLimitBytes() / 8);
   }
 
-  Link getLink(NodeInfo neighbor) {
-    Link link = linksByStartId.get(neighbor.startId());
+  Link getLink(CellMap.Entry neighbor) {
+    Link link = linksByStartId.get(neighbor.startId);
     if (link == null) {
-      link = new Link(this, neighbor);
-      linksByStartId.put(neighbor.startId(), link);
+      link = new Link(this, neighbor.node);
+      linksByStartId.put(neighbor.startId, link);
     }
     return link;
   }
 
-  @Nullable Link findLink(NodeInfo neighbor) {
-    return linksByStartId.get(neighbor.startId());
+  @Nullable Link findLink(CellMap.Entry neighbor) {
+    return linksByStartId.get(neighbor.startId);
   }
 
   List<Link> listLinks() {
@@ -174,27 +159,7 @@ final class LinkTable {
             frames));
   }
 
-  void scheduleFlush(Link link, boolean isTransit) {
-    if (unflushedLinks.isEmpty()) {
-      long delayNanos = Math.max(isTransit ? COLLECTION_NANOS : 0, nextFlushNanos - nowNanos());
-      if (delayNanos > 0) {
-        loop.schedule(delayNanos, this::flushLinks);
-      } else {
-        loop.execute(this::flushLinks);
-      }
-    }
-    unflushedLinks.add(link);
-  }
-
-  private void flushLinks() {
-    int writeCount = 0;
-    for (Link link : unflushedLinks) {
-      writeCount += link.flush() ? 1 : 0;
-    }
-    unflushedLinks.clear();
-    nextFlushNanos =
-        nowNanos()
-            + Math.max(
-                MIN_PAUSE_NANOS, Math.min(MAX_PAUSE_NANOS, writeCount * PAUSE_NANOS_PER_WRITE));
+  WriteQueue getQueue(Traffic traffic) {
+    return queues.get(traffic.ordinal());
   }
 }

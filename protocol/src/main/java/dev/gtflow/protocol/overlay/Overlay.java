@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.protocol.cluster.ClusterView;
-import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.metrics.Counter;
@@ -14,22 +13,27 @@ import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.Route;
 import dev.gtflow.protocol.overlay.CellMap.Entry;
 import dev.gtflow.protocol.overlay.Link.Health;
+import dev.gtflow.protocol.overlay.RoutedFrame.Service;
 import dev.gtflow.protocol.rpc.FrameRouter;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireReader;
-import java.util.ArrayList;
+import dev.gtflow.protocol.wire.WireWriter;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends small frames through a relay of the origin's cell and one of the target's, so that a node's
  * writes and connections grow at most with the square root of the cluster's size. Each node chooses
  * the next hop from its own metadata and its own links' health. See journal/overlay.md.
  *
- * <p>A frame is not changed on the way, and only its target acknowledges it, so the overlay may
- * lose, repeat or reorder frames. Every hop drops a frame unless its metadata shows both the origin
- * and the target as running. Main loop only.
+ * <p>A multicast travels as one frame for each cell, whose relay builds each target's frame. Only a
+ * frame's target acknowledges it, so the overlay may lose, repeat or reorder frames. Every hop
+ * drops a frame unless its metadata shows both the origin and the target as running. Main loop
+ * only.
  */
 public final class Overlay implements FrameRouter {
   /** A larger frame costs its relays more than its own write and connection cost its origin. */
@@ -51,7 +55,30 @@ public final class Overlay implements FrameRouter {
   /** About what the remaining hops of a rerouted frame and of its reply take. */
   private static final long TRANSIT_NANOS = MILLISECONDS.toNanos(150);
 
-  private static final List<Route> BOTH_ROUTES = List.of(Route.PRIMARY, Route.SECONDARY);
+  /** The traffic of one origin that one relay of its cell takes. It carries all origins' shares. */
+  private static final long BYTES_PER_SECOND_PER_RELAY =
+      Long.getLong("gtflow.relayBytesPerSecond", 512 << 10);
+
+  /** The frames that this node has got from {@code link} in one bundle. */
+  private record Arrival(Link link, long sequence) {}
+
+  /** Holds a relay's own shards until it passes on those of its cell. */
+  private final class LocalOutput extends WriteQueue.Output {
+    private WireWriter frames = new WireWriter();
+
+    @Override
+    boolean flush(Traffic traffic) {
+      // The writes of this pass come first.
+      loop.schedule(0, this::deliverFrames);
+      return false;
+    }
+
+    private void deliverFrames() {
+      Bytes released = frames.toBytes();
+      frames = new WireWriter(released.length());
+      routeFrames(released, localStartId, 1, null);
+    }
+  }
 
   private final EventLoop loop;
   private final Messenger messenger;
@@ -60,7 +87,7 @@ public final class Overlay implements FrameRouter {
   private final Consumer<String> silenceListener;
   private final LinkTable links;
   private final RelaySelector selector;
-  private final DuplicateFilter duplicates = new DuplicateFilter();
+  private final LocalOutput localOutput = new LocalOutput();
   private final RateMeter lightRate = new RateMeter();
   private final RateMeter bulkRate = new RateMeter();
   private final long localStartId;
@@ -121,24 +148,58 @@ public final class Overlay implements FrameRouter {
       return false;
     }
     meter.addBytes(byteCount);
-    int column = topology.selectColumn(target.column, rate);
-    long targetStartId = target.node.startId();
-    boolean usesBothRoutes = cells.isSparse() && topology.usesBothRoutes(byteCount, rate);
-    long number = usesBothRoutes ? duplicates.takeNumber(targetStartId) : RoutedFrame.NO_NUMBER;
-    for (Route taken : usesBothRoutes ? BOTH_ROUTES : List.of(route)) {
-      forwardFrame(
-          new RoutedFrame(
-              localStartId,
-              targetStartId,
-              number,
-              column,
-              taken == Route.SECONDARY,
-              RoutedFrame.UPLINK,
-              parts),
-          local,
-          target);
-    }
+    Service service = route == Route.SECONDARY ? Service.SECONDARY : Service.PRIMARY;
+    forwardFrame(
+        new RoutedFrame(
+            localStartId,
+            target.startId,
+            /* isMulticast= */ false,
+            selectColumn(target, rate),
+            service,
+            RoutedFrame.UPLINK,
+            parts),
+        local,
+        target,
+        null);
     return true;
+  }
+
+  @Override
+  public BitSet forwardMulticast(
+      List<Peer> addresses,
+      Bytes prefix,
+      IntFunction<Bytes> suffixes,
+      Route route,
+      boolean isUrgent) {
+    BitSet takenMask = new BitSet(addresses.size());
+    Entry local = cells.findRunningEntry(localStartId);
+    if (local == null || !cells.isSparse()) {
+      return takenMask;
+    }
+    Service primary = isUrgent ? Service.PRIMARY : Service.DEFERRABLE;
+    Service service = route == Route.SECONDARY ? Service.SECONDARY : primary;
+    MulticastBuilder builder =
+        new MulticastBuilder(
+            localStartId, service, prefix, frame -> forwardMulticast(frame, local, null));
+    long nowNanos = loop.nowNanos();
+    for (int index = 0; index < addresses.size(); index++) {
+      Entry target = cells.findEntry(addresses.get(index));
+      // This node's own shard takes the relay too, and so shares the sync of the others.
+      if (target == null
+          || !target.isRunning
+          || (target == local && service != Service.DEFERRABLE)) {
+        continue;
+      }
+      Bytes suffix = suffixes.apply(index);
+      if (suffix.length() <= MAX_FRAME_BYTES) {
+        RateMeter meter = suffix.length() <= MAX_LIGHT_FRAME_BYTES ? lightRate : bulkRate;
+        builder.addTarget(target, selectColumn(target, meter.getBytesPerSecond(nowNanos)), suffix);
+        meter.addBytes(suffix.length());
+        takenMask.set(index);
+      }
+    }
+    builder.sendFrames();
+    return takenMask;
   }
 
   @Override
@@ -156,7 +217,7 @@ public final class Overlay implements FrameRouter {
     if (local == null || target == null) {
       return 0;
     }
-    int column = topology.selectColumn(target.column, bulkRate.getBytesPerSecond(loop.nowNanos()));
+    int column = selectColumn(target, bulkRate.getBytesPerSecond(loop.nowNanos()));
     Entry relay = selector.findRelay(cells, local.cell, column, local, /* isSecondary= */ false);
     return relay == null || relay == target ? 0 : links.getSocketQueueBytes(relay.node);
   }
@@ -190,89 +251,155 @@ public final class Overlay implements FrameRouter {
       return;
     }
     links.recordTransit(bundle);
-    links.getLink(neighbor.node).handleBundle(bundle);
-    routeFrames(bundle.frames(), 1);
+    Link link = links.getLink(neighbor);
+    link.handleBundle(bundle);
+    routeFrames(bundle.frames(), localStartId, 1, new Arrival(link, bundle.sequence()));
   }
 
-  private void routeFrames(Bytes frames, int stageIncrement) {
+  /** Returns the index, within each cell on the way, of the server that relays a frame. */
+  private static int selectColumn(Entry target, long sentBytesPerSecond) {
+    // With powers of two, origins at different rates still share most relays.
+    long relayCount = Long.highestOneBit(2 * (sentBytesPerSecond / BYTES_PER_SECOND_PER_RELAY) + 1);
+    return (int) (target.column & (relayCount - 1));
+  }
+
+  private void routeFrames(
+      Bytes frames, long receiverStartId, int stageIncrement, @Nullable Arrival arrival) {
     for (WireReader reader = new WireReader(frames); reader.hasRemaining(); ) {
-      routeFrame(RoutedFrame.readFrame(reader, stageIncrement));
+      routeFrame(RoutedFrame.readFrame(reader, receiverStartId, stageIncrement), arrival);
     }
   }
 
-  private void routeFrame(RoutedFrame frame) {
+  private void routeFrame(RoutedFrame frame, @Nullable Arrival arrival) {
     Entry local = cells.findRunningEntry(localStartId);
     Entry origin = cells.findRunningEntry(frame.originStartId());
-    Entry target = cells.findRunningEntry(frame.targetStartId());
-    if (local == null || origin == null || target == null) {
+    if (local == null || origin == null) {
       return;
     }
-    if (target == local) {
+    if (frame.isAddressedTo(localStartId)) {
       deliverFrame(frame, origin);
-    } else {
-      if (origin != local) {
-        relayCounter.increment();
-      }
-      forwardFrame(frame, local, target);
+      return;
+    }
+    if (origin != local) {
+      relayCounter.increment();
+    }
+    if (frame.isMulticast()) {
+      forwardMulticast(frame, local, arrival);
+      return;
+    }
+    Entry target = cells.findRunningEntry(frame.destination());
+    if (target != null) {
+      forwardFrame(frame, local, target, arrival);
     }
   }
 
   private void deliverFrame(RoutedFrame frame, Entry origin) {
-    boolean isDuplicated = frame.number() != RoutedFrame.NO_NUMBER;
-    if (isDuplicated && !duplicates.admitFrame(frame.originStartId(), frame.number())) {
-      return;
-    }
     deliveryCounter.increment();
     // A copy, because a retained slice would keep the whole bundle in memory.
     messenger.deliverForwardedFrame(
-        origin.node.address(),
-        Bytes.wrap(frame.parts().get(0).toArray()),
-        frame.isSecondary() && !isDuplicated ? Route.SECONDARY : Route.PRIMARY);
+        origin.address,
+        Bytes.concatenate(frame.parts()),
+        frame.service() == Service.SECONDARY ? Route.SECONDARY : Route.PRIMARY);
+  }
+
+  private void forwardMulticast(RoutedFrame frame, Entry local, @Nullable Arrival arrival) {
+    // The origin's map may have more cells. Each target's frame then finds its own way.
+    boolean isCellKnown = frame.destination() < cells.getCellCount();
+    if (!isCellKnown || !tryForwardToRelay(frame, local, (int) frame.destination(), arrival)) {
+      splitMulticast(frame, local, arrival);
+    }
+  }
+
+  private void splitMulticast(RoutedFrame multicast, Entry local, @Nullable Arrival arrival) {
+    WireReader reader = new WireReader(multicast.parts().get(0));
+    Bytes prefix = reader.readBytes();
+    while (reader.hasRemaining()) {
+      RoutedFrame frame = multicast.toUnicast(reader.readFixedLong(), prefix, reader.readBytes());
+      Entry target = cells.findRunningEntry(frame.destination());
+      if (target == local && frame.service() == Service.DEFERRABLE) {
+        frame.writeTo(localOutput.frames, localStartId, frame.stage());
+        links.getQueue(Traffic.SHARD_DOWNLINK).addOutput(localOutput, /* isTransit= */ true);
+      } else if (target == local) {
+        routeFrame(frame, arrival);
+      } else if (target != null) {
+        forwardFrame(frame, local, target, arrival);
+      }
+    }
+  }
+
+  private void forwardFrame(
+      RoutedFrame frame, Entry local, Entry target, @Nullable Arrival arrival) {
+    if (!tryForwardToRelay(frame, local, target.cell, arrival)) {
+      forwardToTarget(frame, local, target, arrival);
+    }
   }
 
   /** Skips each stage whose relay is this node, or that has no usable relay. */
-  private void forwardFrame(RoutedFrame frame, Entry local, Entry target) {
-    boolean isTransit = frame.originStartId() != localStartId;
+  private boolean tryForwardToRelay(
+      RoutedFrame frame, Entry local, int targetCell, @Nullable Arrival arrival) {
+    boolean isSecondary = frame.service() == Service.SECONDARY;
     for (int stage = frame.stage(); stage < RoutedFrame.DOWNLINK; stage++) {
-      int cell = stage == RoutedFrame.UPLINK ? local.cell : target.cell;
+      int cell = stage == RoutedFrame.UPLINK ? local.cell : targetCell;
       if (stage == RoutedFrame.CROSSING && cell == local.cell) {
         break;
       }
-      Entry relay = selector.findRelay(cells, cell, frame.column(), local, frame.isSecondary());
+      Entry relay = selector.findRelay(cells, cell, frame.column(), local, isSecondary);
       if (relay != null && relay != local) {
-        links.getLink(relay.node).addFrame(frame, stage, isTransit);
-        return;
+        queueFrame(links.getLink(relay), frame, stage, arrival, /* isAwaited= */ true);
+        return true;
       }
     }
+    return false;
+  }
+
+  private void forwardToTarget(
+      RoutedFrame frame, Entry local, Entry target, @Nullable Arrival arrival) {
     int stage = Math.max(frame.stage(), RoutedFrame.DOWNLINK);
-    Link link = links.getLink(target.node);
+    Link link = links.getLink(target);
     if (link.checkHealth() == Health.SILENT && stage < RoutedFrame.LAST_STAGE) {
       Entry detour =
           selector.findDetour(cells.listRelays(target.cell, frame.column()), local, target);
-      link = detour == null ? link : links.getLink(detour.node);
+      link = detour == null ? link : links.getLink(detour);
     }
-    link.addFrame(frame, stage, isTransit);
+    // A wave comes from the other cells' relays. This cell's frames skip a hop, and are early.
+    queueFrame(link, frame, stage, arrival, /* isAwaited= */ frame.stage() == stage);
+  }
+
+  private void queueFrame(
+      Link link, RoutedFrame frame, int stage, @Nullable Arrival arrival, boolean isAwaited) {
+    Traffic traffic =
+        cells.isSparse() ? Traffic.classifyFrame(frame.service(), stage) : Traffic.STANDARD;
+    link.addFrame(frame, stage, traffic);
+    WriteQueue queue = links.getQueue(traffic);
+    queue.addOutput(link, /* isTransit= */ frame.originStartId() != localStartId);
+    if (arrival != null) {
+      queue.addSource(arrival.link().getSource(traffic), arrival.sequence(), isAwaited);
+    }
   }
 
   private void handleTimeout(Link link) {
     timeoutCounter.increment();
-    rerouteFrames(link.takeUnconfirmedFrames());
+    rerouteFrames(link);
     silenceListener.accept(link.getNeighbor().id());
   }
 
   private void handleDisconnect(Peer peer) {
     Entry neighbor = cells.findEntry(peer);
-    Link link = neighbor == null ? null : links.findLink(neighbor.node);
+    Link link = neighbor == null ? null : links.findLink(neighbor);
     if (link != null) {
-      rerouteFrames(link.takeUnconfirmedFrames());
+      rerouteFrames(link);
     }
   }
 
-  private void rerouteFrames(List<Bytes> bundles) {
-    bundles.forEach(frames -> routeFrames(frames, 0));
+  private void rerouteFrames(Link link) {
+    link.takeUnconfirmedFrames()
+        .forEach(frames -> routeFrames(frames, link.getNeighbor().startId(), 0, null));
   }
 
   private void handleViewChange() {
+    if (view.getHistoryId() != links.getHistoryId()) {
+      localOutput.frames.reset();
+    }
     links.setHistoryId(view.getHistoryId());
     if (!cells.isCurrent(view)) {
       replaceCells();
@@ -282,15 +409,12 @@ public final class Overlay implements FrameRouter {
   private void replaceCells() {
     CellMap previous = cells;
     cells = new CellMap(view, topology);
-    List<Bytes> unconfirmedFrames = new ArrayList<>();
     for (Link link : links.listLinks()) {
       if (cells.findRunningEntry(link.getNeighbor().startId()) == null) {
-        unconfirmedFrames.addAll(link.takeUnconfirmedFrames());
         links.removeLink(link);
+        rerouteFrames(link);
       }
     }
-    rerouteFrames(unconfirmedFrames);
-    duplicates.forgetProcesses(startId -> cells.findRunningEntry(startId) == null);
     for (Entry entry : previous.getRunningEntries()) {
       if (cells.findRunningEntry(entry.node.startId()) == null) {
         messenger.failRelayedCalls(entry.node.address());
@@ -313,9 +437,8 @@ public final class Overlay implements FrameRouter {
     for (int cell = 0; cell < cells.getCellCount(); cell++) {
       if (isRelay || cell == local.cell) {
         for (Entry relay : listFirstRelays(cell)) {
-          NodeInfo node = relay.node;
-          if (relay != local && !links.isConnected(node)) {
-            links.getLink(node).sendProbe();
+          if (relay != local && !links.isConnected(relay.node)) {
+            links.getLink(relay).sendProbe();
           }
         }
       }

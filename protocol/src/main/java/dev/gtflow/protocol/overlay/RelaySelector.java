@@ -29,7 +29,7 @@ final class RelaySelector {
     int candidateCount = 0;
     for (int index = 0; index < relays.size() && candidateCount < CANDIDATE_COUNT; index++) {
       Entry relay = relays.get(index);
-      Link link = links.findLink(relay.node);
+      Link link = links.findLink(relay);
       if (link != null && link.checkHealth() != Health.PROMPT) {
         continue;
       }
@@ -43,7 +43,7 @@ final class RelaySelector {
         continue;
       }
       if (isRegular) {
-        links.getLink(relay.node).probeIfUnproven();
+        links.getLink(relay).probeIfUnproven();
       }
       if (firstOther == null) {
         firstOther = relay;
@@ -69,7 +69,7 @@ final class RelaySelector {
       Entry relay = relays.get((localIndex + offset) % relays.size());
       if (relay != local
           && relay != target
-          && links.getLink(relay.node).checkHealth() == Health.PROMPT) {
+          && links.getLink(relay).checkHealth() == Health.PROMPT) {
         return relay;
       }
     }

@@ -21,6 +21,7 @@ import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.protocol.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -237,6 +238,23 @@ public final class Messenger {
     transmit(peer, type.id(), NO_CALL, message, type.urgent(), route);
   }
 
+  /**
+   * Sends each of {@code messages} to the node with the same index in {@code peers}. Their first
+   * {@code commonCount} components must be equal, and relays carry those once for each cell.
+   */
+  public <M extends Message> void sendMulticast(
+      List<Peer> peers, List<M> messages, int commonCount, Route route) {
+    BitSet takenMask =
+        route == Route.DIRECT || messages.isEmpty() || getRerouteNanos() == 0
+            ? new BitSet()
+            : forwardMulticast(peers, messages, commonCount, route);
+    for (int index = takenMask.nextClearBit(0);
+        index < peers.size();
+        index = takenMask.nextClearBit(index + 1)) {
+      send(peers.get(index), messages.get(index), route);
+    }
+  }
+
   /** Returns the route of the message whose handler is running, which a reply should take too. */
   public Route getInboundRoute() {
     return inboundRoute;
@@ -371,12 +389,7 @@ public final class Messenger {
     List<Bytes> parts =
         WireWriter.collectParts(
             writer -> {
-              if (level != FormatLevel.MIN_RUNNING) {
-                writer.writeVarInt(LEVEL_PREFIX);
-                writer.writeVarInt(level);
-              }
-              writer.writeVarInt(typeId);
-              writer.writeVarLong(callId);
+              writeHeader(writer, level, typeId, callId);
               writeBody(writer, body.getClass(), body, level);
             });
     long length = Bytes.sumLengths(parts);
@@ -390,6 +403,38 @@ public final class Messenger {
     }
     sentFrames.countFrame(body.getClass(), length);
     return parts;
+  }
+
+  private BitSet forwardMulticast(
+      List<Peer> peers, List<? extends Message> messages, int commonCount, Route route) {
+    Message first = messages.get(0);
+    TypeInfo type = getMessageType(first.getClass());
+    int level = featureLevel.getAsInt();
+    WireWriter prefix = new WireWriter();
+    writeHeader(prefix, level, type.id(), NO_CALL);
+    WireFormat.writeComponents(prefix, first, level, 0, commonCount);
+    WireWriter suffix = new WireWriter();
+    return router.forwardMulticast(
+        peers,
+        prefix.toBytes(),
+        index -> {
+          suffix.reset();
+          WireFormat.writeComponents(
+              suffix, messages.get(index), level, commonCount, Integer.MAX_VALUE);
+          sentFrames.countFrame(first.getClass(), suffix.getSize());
+          return suffix.toBytes();
+        },
+        route,
+        type.urgent());
+  }
+
+  private static void writeHeader(WireWriter writer, int level, int typeId, long callId) {
+    if (level != FormatLevel.MIN_RUNNING) {
+      writer.writeVarInt(LEVEL_PREFIX);
+      writer.writeVarInt(level);
+    }
+    writer.writeVarInt(typeId);
+    writer.writeVarLong(callId);
   }
 
   private static <T> void writeBody(WireWriter writer, Class<T> type, Object body, int level) {

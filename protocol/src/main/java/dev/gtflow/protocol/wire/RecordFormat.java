@@ -48,9 +48,14 @@ final class RecordFormat implements ValueFormat {
 
   @Override
   public void write(WireWriter writer, Object value) {
+    writeComponents(writer, value, 0, fields.length);
+  }
+
+  /** Writes the components from {@code startIndex} up to {@code endIndex}, or to the last. */
+  void writeComponents(WireWriter writer, Object value, int startIndex, int endIndex) {
     ValueFormat[] componentFormats = getComponentFormats();
     try {
-      for (int index = 0; index < fields.length; index++) {
+      for (int index = startIndex; index < Math.min(endIndex, fields.length); index++) {
         if (isAbsent[index]) {
           continue;
         }

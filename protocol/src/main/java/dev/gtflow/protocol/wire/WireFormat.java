@@ -34,6 +34,16 @@ public final class WireFormat<T> {
         .write(writer, value);
   }
 
+  /**
+   * Writes a record's components from {@code startIndex} up to {@code endIndex}, or to the last.
+   * Consecutive ranges together give the result of {@link #write(WireWriter, Object, int)}.
+   */
+  public static void writeComponents(
+      WireWriter writer, Object record, int level, int startIndex, int endIndex) {
+    ((RecordFormat) ValueFormats.forLevel(level).getFormat(record.getClass()))
+        .writeComponents(writer, record, startIndex, endIndex);
+  }
+
   public T read(WireReader reader) {
     return read(reader, FormatLevel.BASE);
   }

@@ -1,6 +1,7 @@
 package dev.gtflow.storage.log;
 
 import dev.gtflow.protocol.cluster.Member;
+import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.metrics.PhaseTimer;
@@ -14,17 +15,17 @@ import dev.gtflow.storage.shard.ShardMessages.AppendResult;
 import dev.gtflow.storage.shard.ShardMessages.AppendShard;
 import dev.gtflow.storage.shard.ShardMessages.AppendStatus;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,9 @@ final class SegmentWriter {
   private static final int MAX_WINDOW_ENTRIES = 256;
   private static final long MAX_QUEUED_BYTES = 8 << 20;
   private static final long MAX_QUEUED_BYTES_FOR_RETRANSMISSION = 256 << 10;
+
+  /** Larger shards are sent one by one, so that each waits for room in its relay's queue. */
+  private static final int MAX_MULTICAST_SHARD_BYTES = 4 << 10;
 
   /** Receives the writer's events. */
   interface Listener {
@@ -82,6 +86,9 @@ final class SegmentWriter {
     }
   }
 
+  /** The indexes and the addresses of the members that the metadata shows as running. */
+  private record RunningMembers(BitSet mask, List<Peer> addresses) {}
+
   private final LogContext context;
   private final Segment segment;
   private final Supplier<LogMarks> marks;
@@ -93,8 +100,12 @@ final class SegmentWriter {
   private final PhaseTimer quorumTimer;
   private final Deque<Bytes> waitingEntries = new ArrayDeque<>();
   private final NavigableMap<Long, InFlightEntry> window = new TreeMap<>();
-  private final Map<String, Integer> memberIndexes = new HashMap<>();
+
+  /** By member: the index after the last entry that it has confirmed, also after a quorum. */
+  private final long[] confirmedEndIndexes;
+
   private final BitSet fullMask = new BitSet();
+  private @Nullable RunningMembers runningMembers;
   private int maxWindowEntries;
   private long windowBytes;
   private long quorumIndex;
@@ -123,7 +134,7 @@ final class SegmentWriter {
     fourFifthsTimer = new PhaseTimer(context.metrics(), "append", "four fifths of the members");
     quorumTimer = new PhaseTimer(context.metrics(), "append", "quorum");
     quorumIndex = segment.firstIndex();
-    segment.members().forEach(member -> memberIndexes.put(member.nodeId(), memberIndexes.size()));
+    confirmedEndIndexes = new long[segment.members().size()];
   }
 
   Segment getSegment() {
@@ -152,12 +163,17 @@ final class SegmentWriter {
   }
 
   void handleResult(Member sender, AppendResult result) {
-    InFlightEntry entry = window.get(result.index());
-    if (entry == null || !result.segment().equals(segment.id())) {
+    int memberIndex = result.shardIndex();
+    if (!result.segment().equals(segment.id())
+        || !segment.members().get(memberIndex).nodeId().equals(sender.nodeId())) {
       return;
     }
-    int memberIndex = memberIndexes.getOrDefault(sender.nodeId(), -1);
-    if (memberIndex < 0) {
+    if (result.status() == AppendStatus.DURABLE) {
+      confirmedEndIndexes[memberIndex] =
+          Math.max(confirmedEndIndexes[memberIndex], result.index() + 1);
+    }
+    InFlightEntry entry = window.get(result.index());
+    if (entry == null) {
       return;
     }
     if (result.status() == AppendStatus.DISK_FULL) {
@@ -174,6 +190,18 @@ final class SegmentWriter {
         advanceQuorumIndex();
       }
     }
+  }
+
+  /** Returns the members that have confirmed entry {@code minIndex} or a later one. */
+  List<Member> listConfirmingMembers(long minIndex) {
+    return IntStream.range(0, confirmedEndIndexes.length)
+        .filter(index -> confirmedEndIndexes[index] > minIndex)
+        .mapToObj(segment.members()::get)
+        .toList();
+  }
+
+  void handleViewChange() {
+    runningMembers = null;
   }
 
   void close() {
@@ -228,6 +256,7 @@ final class SegmentWriter {
       entry.retransmitTick = countTicksUntilRetransmission();
       window.put(entry.index, entry);
       windowBytes += entry.length;
+      multicastShards(entry);
       sendShards(entry);
       sendTimer.recordNanos(context.loop().nowNanos() - startNanos);
     }
@@ -243,13 +272,64 @@ final class SegmentWriter {
         : Math.min(MAX_RETRANSMIT_TICKS, slowTicks - 1);
   }
 
-  private void sendShards(InFlightEntry entry) {
+  /** Relays need no connection to a member, and share one queue, so no member is checked. */
+  private void multicastShards(InFlightEntry entry) {
+    int shardBytes = entry.shards.get(0).length();
+    if (shardBytes > MAX_MULTICAST_SHARD_BYTES || context.messenger().getRerouteNanos() == 0) {
+      return;
+    }
+    RunningMembers targets = runningMembers == null ? findRunningMembers() : runningMembers;
+    runningMembers = targets;
+    if (targets.addresses().isEmpty()
+        || context.messenger().getRoutedQueuedBytes(targets.addresses().get(0))
+            >= MAX_QUEUED_BYTES) {
+      return;
+    }
+    LogMarks presentMarks = marks.get();
+    List<AppendShard> appends = new ArrayList<>(targets.addresses().size());
+    BitSet mask = targets.mask();
+    for (int index = mask.nextSetBit(0); index >= 0; index = mask.nextSetBit(index + 1)) {
+      appends.add(createAppend(entry, index, presentMarks));
+    }
+    entry.sentMask.or(mask);
+    context
+        .messenger()
+        .sendMulticast(
+            targets.addresses(), appends, AppendShard.COMMON_COMPONENT_COUNT, Route.PRIMARY);
+  }
+
+  private RunningMembers findRunningMembers() {
+    RunningMembers running = new RunningMembers(new BitSet(), new ArrayList<>());
     for (int index = 0; index < segment.members().size(); index++) {
+      NodeInfo node = context.view().findNode(segment.members().get(index).nodeId()).orElse(null);
+      if (node != null && node.isRunning()) {
+        running.mask().set(index);
+        running.addresses().add(node.address());
+      }
+    }
+    return running;
+  }
+
+  private AppendShard createAppend(InFlightEntry entry, int memberIndex, LogMarks presentMarks) {
+    return new AppendShard(
+        segment.id(),
+        presentMarks,
+        entry.index,
+        listener.mayUseReserve(entry.index),
+        segment.members().get(memberIndex).incarnation(),
+        new Shard(memberIndex, entry.length, entry.shards.get(memberIndex)));
+  }
+
+  private void sendShards(InFlightEntry entry) {
+    BitSet dueMask = new BitSet();
+    dueMask.set(0, segment.members().size());
+    dueMask.andNot(entry.sentMask);
+    dueMask.or(entry.retransmissionMask);
+    dueMask.andNot(entry.confirmedMask);
+    for (int index = dueMask.nextSetBit(0); index >= 0; index = dueMask.nextSetBit(index + 1)) {
       Member member = segment.members().get(index);
       boolean isRetransmission = entry.retransmissionMask.get(index);
-      if (entry.confirmedMask.get(index)
-          || (!isRetransmission
-              && (entry.sentMask.get(index) || context.failures().isSuspected(member.nodeId())))) {
+      if (!isRetransmission && context.failures().isSuspected(member.nodeId())) {
         continue;
       }
       // A shard that a closed connection has lost is no duplicate, and the queue may never shorten.
@@ -265,15 +345,7 @@ final class SegmentWriter {
         entry.lastSendNanos[index] = context.loop().nowNanos();
         entry.retransmissionMask.clear(index);
         entry.droppedMask.clear(index);
-        Shard shard = new Shard(index, entry.length, entry.shards.get(index));
-        AppendShard append =
-            new AppendShard(
-                segment.id(),
-                member.incarnation(),
-                marks.get(),
-                entry.index,
-                shard,
-                listener.mayUseReserve(entry.index));
+        AppendShard append = createAppend(entry, index, marks.get());
         context
             .messenger()
             .send(address, append, isRetransmission ? Route.SECONDARY : Route.PRIMARY);

@@ -283,6 +283,9 @@ final class StripedLog implements Log, SegmentWriter.Listener {
 
   void notifyMembersOfTrim() {
     if (!isClosed && opened.isDone()) {
+      if (writer != null) {
+        trimNotifier.recordDurableEntries(writer);
+      }
       trimNotifier.notifyMembers(segmentList.getSegments().get(0), epoch);
     }
   }
@@ -309,9 +312,6 @@ final class StripedLog implements Log, SegmentWriter.Listener {
     if (result.status() == AppendStatus.FENCED) {
       fence();
     } else if (writer != null) {
-      if (result.status() == AppendStatus.DURABLE) {
-        trimNotifier.recordDurableEntry(sender, result.index());
-      }
       writer.handleResult(sender, result);
       maintenance.handleAppendResult();
     }
@@ -322,6 +322,9 @@ final class StripedLog implements Log, SegmentWriter.Listener {
   }
 
   void handleViewChange() {
+    if (writer != null) {
+      writer.handleViewChange();
+    }
     if (isSuperseded()) {
       fence();
     } else if (recovery != null) {
@@ -433,6 +436,7 @@ final class StripedLog implements Log, SegmentWriter.Listener {
 
   private void stopWriting() {
     if (writer != null) {
+      trimNotifier.recordDurableEntries(writer);
       writer.close();
       writer = null;
     }

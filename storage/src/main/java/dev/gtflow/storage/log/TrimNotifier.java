@@ -36,10 +36,9 @@ final class TrimNotifier {
     }
   }
 
-  void recordDurableEntry(Member member, long index) {
-    if (index >= firstInformingIndex) {
-      informedMembers.add(member);
-    }
+  /** Takes the confirmations of {@code writer}. Call this before its end and each notification. */
+  void recordDurableEntries(SegmentWriter writer) {
+    informedMembers.addAll(writer.listConfirmingMembers(firstInformingIndex));
   }
 
   void notifyMembers(Segment firstSegment, long epoch) {

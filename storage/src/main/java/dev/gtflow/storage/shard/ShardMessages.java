@@ -25,12 +25,15 @@ public final class ShardMessages {
   @MessageType(id = 200)
   public record AppendShard(
       SegmentId segment,
-      long incarnation,
       LogMarks marks,
       long index,
-      Shard shard,
-      boolean isRecovered)
-      implements Message {}
+      boolean isRecovered,
+      long incarnation,
+      Shard shard)
+      implements Message {
+    /** The leading components, which are equal for all members. */
+    public static final int COMMON_COMPONENT_COUNT = 4;
+  }
 
   /** The outcome of an append. */
   public enum AppendStatus {
@@ -44,13 +47,16 @@ public final class ShardMessages {
     OVERLOADED
   }
 
-  /** The outcome for one entry. */
-  public record AppendResult(SegmentId segment, long index, AppendStatus status) {}
+  /** The outcome for one shard. */
+  public record AppendResult(SegmentId segment, long index, int shardIndex, AppendStatus status) {}
 
   /** The results of one journal batch for one node. */
   @MessageType(id = 201, urgent = true)
   public record AppendResults(ServerPosition sender, List<AppendResult> results)
-      implements Message {}
+      implements Message {
+    /** The leading components, which are equal for all owners. */
+    public static final int COMMON_COMPONENT_COUNT = 1;
+  }
 
   /**
    * Raises a log's marks durably. This seals the log, confirms ownership, or trims it.

@@ -34,6 +34,7 @@ import dev.gtflow.storage.witness.JournalPositions;
 import dev.gtflow.storage.witness.PositionWitness;
 import dev.gtflow.storage.witness.ServerPosition;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,18 +58,7 @@ public final class ShardServer {
   private static final long COLLECTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long CORRUPTION_REPORT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private record ReplyPath(Peer owner, Route route) {
-    // The generated methods are slow without C2; see journal/forwarding.md.
-    @Override
-    public boolean equals(@Nullable Object other) {
-      return other instanceof ReplyPath that && route == that.route && owner.equals(that.owner);
-    }
-
-    @Override
-    public int hashCode() {
-      return owner.hashCode() * 3 + route.ordinal();
-    }
-  }
+  private record ReplyPath(Peer owner, Route route) {}
 
   private final Environment environment;
   private final EventLoop loop;
@@ -81,7 +71,8 @@ public final class ShardServer {
   private final ShardRetention retention;
   private final MemoryBudget restoreBudget;
   private final List<Journal> journals = new ArrayList<>();
-  private final Map<ReplyPath, List<AppendResult>> unsentResults = new LinkedHashMap<>();
+  private final Map<Route, Map<Peer, List<AppendResult>>> unsentResults =
+      new EnumMap<>(Route.class);
   private Optional<DiskMonitor> monitor = Optional.empty();
   private ToLongFunction<LogId> syncDelayLimitNanos = log -> Long.MAX_VALUE;
   private @Nullable Member identity;
@@ -360,15 +351,27 @@ public final class ShardServer {
       loop.execute(this::flushResults);
     }
     unsentResults
-        .computeIfAbsent(path, unused -> new ArrayList<>())
-        .add(new AppendResult(append.segment(), append.index(), status));
+        .computeIfAbsent(path.route(), unused -> new LinkedHashMap<>())
+        .computeIfAbsent(path.owner(), unused -> new ArrayList<>(1))
+        .add(
+            new AppendResult(
+                append.segment(), append.index(), append.shard().shardIndex(), status));
   }
 
   private void flushResults() {
     ServerPosition position = publishPosition();
     unsentResults.forEach(
-        (path, results) ->
-            messenger.send(path.owner(), new AppendResults(position, results), path.route()));
+        (route, resultsByOwner) -> {
+          List<AppendResults> messages = new ArrayList<>(resultsByOwner.size());
+          resultsByOwner
+              .values()
+              .forEach(results -> messages.add(new AppendResults(position, results)));
+          messenger.sendMulticast(
+              new ArrayList<>(resultsByOwner.keySet()),
+              messages,
+              AppendResults.COMMON_COMPONENT_COUNT,
+              route);
+        });
     unsentResults.clear();
   }
 
