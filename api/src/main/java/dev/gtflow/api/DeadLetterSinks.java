@@ -47,7 +47,7 @@ final class DeadLetterSinks {
     return stageName.substring(0, MAX_STAGE_NAME_LENGTH - hashSuffix.length()) + hashSuffix;
   }
 
-  private static void addSink(Pipeline pipeline, Stage stage, Output<DeadLetter> output) {
+  static void addSink(Pipeline pipeline, Stage stage, Output<DeadLetter> output) {
     boolean isExactlyOnce =
         stage.inputs().stream()
             .allMatch(input -> input.requiredType().delivery() == Delivery.EXACTLY_ONCE);

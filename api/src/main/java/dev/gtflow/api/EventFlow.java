@@ -1,9 +1,13 @@
 package dev.gtflow.api;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.internal.async.CallSpec;
+import dev.gtflow.api.internal.async.Tagged;
 import dev.gtflow.api.internal.eventtime.Event;
 import dev.gtflow.api.internal.eventtime.EventCodec;
 import dev.gtflow.api.internal.graph.StageKind;
+import dev.gtflow.api.operator.AsyncFunction;
+import dev.gtflow.api.operator.AsyncOptions;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.OneInputOperator;
 import java.util.function.BiConsumer;
@@ -53,6 +57,25 @@ public sealed class EventFlow<T, O extends Unordered> permits KeyedEventFlow {
                     event.value(),
                     result -> emitter.emit(new Event<>(event.timeMillis(), result)))),
         resultCodec);
+  }
+
+  /**
+   * Like {@link Flow#mapAsync}. A result keeps its record's time, and marks wait for the pending
+   * calls before them.
+   */
+  public <R> EventFlow<R, O> mapAsync(
+      String name,
+      Codec<R> resultCodec,
+      AsyncOptions options,
+      AsyncFunction<? super T, ? extends R> function) {
+    AsyncStages.checkUnordered(name, events);
+    return map(
+            AsyncStages.createHashStageName(name),
+            AsyncStages.createHashedCodec(codec),
+            record -> AsyncStages.addHash(codec, record))
+        .keyBy(AsyncStages.createHashKey(name), Tagged::tag)
+        .addAsyncStage(
+            name, CallSpec.<T, R>of(codec, resultCodec, options, function).<Integer>forTagged());
   }
 
   /** Gives up ordering. */

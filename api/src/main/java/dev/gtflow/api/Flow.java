@@ -1,6 +1,8 @@
 package dev.gtflow.api;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.internal.async.CallSpec;
+import dev.gtflow.api.internal.async.Tagged;
 import dev.gtflow.api.internal.compile.ClassCopier;
 import dev.gtflow.api.internal.eventtime.EventTimes;
 import dev.gtflow.api.internal.eventtime.Report;
@@ -9,6 +11,8 @@ import dev.gtflow.api.internal.graph.Delivery;
 import dev.gtflow.api.internal.graph.Ordering;
 import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.graph.TypeRules;
+import dev.gtflow.api.operator.AsyncFunction;
+import dev.gtflow.api.operator.AsyncOptions;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.operator.Operator;
@@ -96,6 +100,31 @@ public sealed class Flow<T, O extends Unordered, D extends AtLeastOnce> permits 
   public <R> Flow<R, O, D> flatMap(
       String name, Codec<R> resultCodec, BiConsumer<? super T, Emitter<R>> function) {
     return addTransform(name, resultCodec, FLAT_MAPS, function);
+  }
+
+  /**
+   * Adds a stage that calls a service for each record, with many calls in flight. Each record has
+   * one result, but its call may be repeated. An ordered flow needs {@link #keyBy} first, or {@link
+   * #unordered}. Without a key, the stage {@code NAME-hash} distributes the records by content.
+   */
+  public <R> Flow<R, O, D> mapAsync(
+      String name,
+      Codec<R> resultCodec,
+      AsyncOptions options,
+      AsyncFunction<? super T, ? extends R> function) {
+    AsyncStages.checkUnordered(name, this);
+    var hashed =
+        map(
+                AsyncStages.createHashStageName(name),
+                AsyncStages.createHashedCodec(codec),
+                record -> AsyncStages.addHash(codec, record))
+            .keyBy(AsyncStages.createHashKey(name), Tagged::tag);
+    return AsyncStages.addStage(
+        name,
+        hashed,
+        hashed.getType(),
+        resultCodec,
+        CallSpec.<T, R>of(codec, resultCodec, options, function).<Integer>forTagged());
   }
 
   /**

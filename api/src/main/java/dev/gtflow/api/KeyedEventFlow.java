@@ -1,6 +1,7 @@
 package dev.gtflow.api;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.internal.async.CallSpec;
 import dev.gtflow.api.internal.eventtime.BroadcastJoinOperator;
 import dev.gtflow.api.internal.eventtime.Event;
 import dev.gtflow.api.internal.eventtime.EventCodec;
@@ -17,6 +18,8 @@ import dev.gtflow.api.internal.operator.LookupJoinOperator;
 import dev.gtflow.api.internal.window.WindowSpec;
 import dev.gtflow.api.library.EventWindows;
 import dev.gtflow.api.library.WindowAggregate;
+import dev.gtflow.api.operator.AsyncFunction;
+import dev.gtflow.api.operator.AsyncOptions;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.OneInputOperator;
@@ -190,6 +193,27 @@ public final class KeyedEventFlow<K, T, O extends Unordered> extends EventFlow<T
       BiFunction<? super T, Optional<U>, ? extends R> joiner) {
     return buildIntervalJoin(
         name, right, before, after, /* emitsUnmatched= */ true, resultCodec, joiner);
+  }
+
+  /** Calls on arrival, and emits each key's results in the order of arrival, not of time. */
+  @Override
+  public <R> EventFlow<R, O> mapAsync(
+      String name,
+      Codec<R> resultCodec,
+      AsyncOptions options,
+      AsyncFunction<? super T, ? extends R> function) {
+    return addAsyncStage(name, CallSpec.<T, R>of(codec, resultCodec, options, function));
+  }
+
+  <R> EventFlow<R, O> addAsyncStage(String name, CallSpec<T, R, R> spec) {
+    return new EventFlow<>(
+        AsyncStages.<Event<T>, Event<R>, O, ExactlyOnce>addStage(
+            name,
+            keyedEvents,
+            getRequiredType(),
+            new EventCodec<>(spec.resultCodec()),
+            spec.forEvents()),
+        spec.resultCodec());
   }
 
   private <U, R> EventFlow<R, KeyOrdered> buildIntervalJoin(

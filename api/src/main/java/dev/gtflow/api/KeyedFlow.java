@@ -1,6 +1,7 @@
 package dev.gtflow.api;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.internal.async.CallSpec;
 import dev.gtflow.api.internal.graph.ChannelType;
 import dev.gtflow.api.internal.graph.Delivery;
 import dev.gtflow.api.internal.graph.Ordering;
@@ -12,6 +13,8 @@ import dev.gtflow.api.internal.operator.ReorderOperator;
 import dev.gtflow.api.library.WindowAggregate;
 import dev.gtflow.api.library.WindowOperator;
 import dev.gtflow.api.library.Windows;
+import dev.gtflow.api.operator.AsyncFunction;
+import dev.gtflow.api.operator.AsyncOptions;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.OneInputOperator;
@@ -278,6 +281,21 @@ public final class KeyedFlow<K, T, O extends Unordered, D extends AtLeastOnce>
             resultCodec,
             (context, emitter) ->
                 new LookupJoinOperator<>(context, emitter, table.getCodec(), joiner));
+  }
+
+  /** Emits each key's results in the order of its records. Calls for one key may overlap. */
+  @Override
+  public <R> Flow<R, O, D> mapAsync(
+      String name,
+      Codec<R> resultCodec,
+      AsyncOptions options,
+      AsyncFunction<? super T, ? extends R> function) {
+    return AsyncStages.addStage(
+        name,
+        this,
+        getPartitionedType(),
+        resultCodec,
+        CallSpec.<T, R>of(getCodec(), resultCodec, options, function));
   }
 
   Key<K> getKey() {

@@ -10,6 +10,7 @@ import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.graph.StateSpec;
 import dev.gtflow.api.internal.plan.StageCode;
 import dev.gtflow.api.internal.window.WindowSpec;
+import dev.gtflow.api.operator.DeadLetter;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.Operator;
@@ -94,6 +95,11 @@ final class StageBuilder {
   <K, O extends Unordered, D extends AtLeastOnce> StageOutputs<O, D> buildOperator(
       List<Output<?>> outputs, Function<? super KeyedContext<K>, ? extends Operator> factory) {
     return new StageOutputs<>(pipeline, addStage(outputs, eraseFunction(factory)));
+  }
+
+  /** Writes the dead letters of the built stage to the sink {@code NAME-dead-letters}. */
+  void addDeadLetterSink() {
+    DeadLetterSinks.addSink(pipeline, pipeline.buildGraph().getStage(name), DeadLetter.OUTPUT);
   }
 
   private Stage addStage(

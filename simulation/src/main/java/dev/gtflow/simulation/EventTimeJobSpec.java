@@ -5,6 +5,7 @@ import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.server.artifact.ArtifactLoader;
+import dev.gtflow.simulation.jobs.CallService;
 import dev.gtflow.simulation.jobs.EventTimeInput;
 import dev.gtflow.simulation.jobs.EventTimeJob;
 import dev.gtflow.simulation.jobs.KeyDistribution;
@@ -29,7 +30,7 @@ final class EventTimeJobSpec implements JobSpec {
   EventTimeJobSpec(long seed, KeyDistribution devices) {
     this.seed = seed;
     tableDivisor = 4 * devices.getRateFactor() + 1;
-    model = new EventTimeJob(seed, tableDivisor);
+    model = new EventTimeJob(seed, tableDivisor, CallService.IMMEDIATE);
     stages = Jobs.build(model, model.createParameters()).graph().stages();
     input = new EventTimeInput(new SplittableRandom(seed).split(), devices);
   }
@@ -41,7 +42,9 @@ final class EventTimeJobSpec implements JobSpec {
 
   @Override
   public ArtifactLoader createLoader(Simulator simulator, Runnable onRecord) {
-    return (jar, parameters) -> Jobs.build(new EventTimeJob(seed, tableDivisor), parameters);
+    CallService service = new SimulatedService(simulator);
+    return (jar, parameters) ->
+        Jobs.build(new EventTimeJob(seed, tableDivisor, service), parameters);
   }
 
   @Override

@@ -42,6 +42,9 @@ enum Feature {
   EVENT_TIME_SESSION("api.internal.eventtime.OrderedOperators$SessionAggregator#process"),
   INTERVAL_JOIN("api.internal.eventtime.IntervalJoinOperator#emitResults"),
   EVENT_TIME_DEDUPLICATION("api.internal.eventtime.OrderedOperators$Deduplicator#process"),
+  ASYNC_CALL("runtime.chain.AsyncCalls#tryEmitResult"),
+  ASYNC_RETRY("runtime.chain.CallAttempts#computeBackoffNanos"),
+  ASYNC_RESTORE("api.internal.async.AsyncOperator#reloadCalls"),
   BROADCAST_TABLE("runtime.chain.MarkTracker#storeRow");
 
   /** Features that some run of a large batch must reach together. */
@@ -55,6 +58,7 @@ enum Feature {
           Set.of(RELAYED_FRAME, KEY_EVICTION, RUN_COMPACTION, BLOCKING_READ, PRODUCER_IMPORT),
           Set.of(RELAYED_FRAME, RUN_SHARING, PRODUCER_IMPORT, BACKUP_RESTORE),
           Set.of(WIDE_STRIPE, RELAYED_FRAME, BLOCKING_READ),
+          Set.of(ASYNC_RESTORE, STATE_IMPORT, EVENT_TIME_WINDOW),
           Set.of(BROADCAST_TABLE, STATE_MIGRATION));
 
   /** A method of any signature. */

@@ -5,6 +5,7 @@ import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.server.artifact.ArtifactLoader;
+import dev.gtflow.simulation.jobs.CallService;
 import dev.gtflow.simulation.jobs.GeneratedInput;
 import dev.gtflow.simulation.jobs.GeneratedJob;
 import dev.gtflow.simulation.jobs.GeneratedJob.Variant;
@@ -40,7 +41,7 @@ final class GeneratedJobSpec implements JobSpec {
 
   GeneratedJobSpec(long seed, KeyDistribution keys) {
     this.seed = seed;
-    model = new GeneratedJob(seed, () -> {});
+    model = new GeneratedJob(seed, () -> {}, CallService.IMMEDIATE);
     stages = Jobs.build(model, Map.of()).graph().stages();
     input = new GeneratedInput(model, keys);
   }
@@ -62,7 +63,8 @@ final class GeneratedJobSpec implements JobSpec {
 
   @Override
   public ArtifactLoader createLoader(Simulator simulator, Runnable onRecord) {
-    return (jar, parameters) -> Jobs.build(new GeneratedJob(seed, onRecord), parameters);
+    CallService service = new SimulatedService(simulator);
+    return (jar, parameters) -> Jobs.build(new GeneratedJob(seed, onRecord, service), parameters);
   }
 
   @Override

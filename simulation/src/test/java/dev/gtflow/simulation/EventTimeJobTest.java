@@ -16,6 +16,7 @@ import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.EventTimeProgress;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.simulation.jobs.CallService;
 import dev.gtflow.simulation.jobs.EventTimeInput;
 import dev.gtflow.simulation.jobs.EventTimeJob;
 import dev.gtflow.simulation.jobs.EventTimeJob.Line;
@@ -57,7 +58,7 @@ class EventTimeJobTest {
   @ParameterizedTest
   @MethodSource("listTesterSeeds")
   void matchesTheBatchInTheTester(long seed) {
-    EventTimeJob job = new EventTimeJob(seed, 1);
+    EventTimeJob job = new EventTimeJob(seed, 1, CallService.IMMEDIATE);
     RandomGenerator random = new SplittableRandom(~seed);
     EventTimeInput input = new EventTimeInput(random, DEVICES);
     JobTester tester = new JobTester(job, job.createParameters(), seed);
@@ -83,7 +84,7 @@ class EventTimeJobTest {
   void matchesTheBatchThroughCrashesAndReconfigurations(long seed) {
     Simulator simulator = new Simulator(seed);
     RandomGenerator random = simulator.createRandom();
-    EventTimeJob job = new EventTimeJob(random.nextLong(), 1);
+    EventTimeJob job = new EventTimeJob(random.nextLong(), 1, new SimulatedService(simulator));
     EventTimeInput input = new EventTimeInput(random, DEVICES);
     DeployedJob deployment =
         new DeployedJob(

@@ -65,7 +65,7 @@ final class GeneratedJobRun {
   GeneratedJobRun(long seed) {
     simulator = new Simulator(seed);
     random = simulator.createRandom();
-    job = new GeneratedJob(random.nextLong(), () -> {});
+    job = new GeneratedJob(random.nextLong(), () -> {}, new SimulatedService(simulator));
     ClusterShape shape = ClusterShape.drawShape(random, 3);
     Map<String, String> parameters = drawVariants();
     DeployOptions options =

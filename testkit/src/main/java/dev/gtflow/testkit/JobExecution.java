@@ -17,6 +17,7 @@ import dev.gtflow.api.internal.plan.StateConflict;
 import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireWriter;
+import dev.gtflow.runtime.chain.CallPort;
 import dev.gtflow.runtime.chain.ChainEnvironment;
 import dev.gtflow.runtime.chain.ChainOutput;
 import dev.gtflow.runtime.chain.StateMigration;
@@ -49,6 +50,7 @@ final class JobExecution {
   private final SplittableRandom random;
   private final ExecutionPlan plan;
   private final long deploymentId;
+  private final CallClock callClock;
   private final Map<Integer, List<RestartingTask>> tasksByGroup = new LinkedHashMap<>();
   private final Map<Record, RecordQueue> queuesByRoute = new HashMap<>();
   private final List<RecordQueue> pendingQueues = new ArrayList<>();
@@ -61,6 +63,7 @@ final class JobExecution {
       Supplier<LoadedJob> jobLoader, @Nullable PlanOptions options, long seed, long deploymentId) {
     this.deploymentId = deploymentId;
     random = new SplittableRandom(seed);
+    callClock = new CallClock(31 * seed + deploymentId);
     JobGraph graph = jobLoader.get().graph();
     PlanOptions chosen = options == null ? drawOptions(graph, seed) : options;
     // As on a cluster, tasks that import state have new group ids.
@@ -85,6 +88,7 @@ final class JobExecution {
                           partition,
                           jobLoader,
                           new TaskEnvironment(partition),
+                          callClock,
                           random))
               .toList());
     }
@@ -169,7 +173,7 @@ final class JobExecution {
   }
 
   void runUntilIdle() {
-    while (runCallbacks() || !pendingQueues.isEmpty()) {
+    while (runCallbacks() || !pendingQueues.isEmpty() || tryAwaitCalls()) {
       for (int count = random.nextInt(16); count > 0 && !pendingQueues.isEmpty(); count--) {
         int index = random.nextInt(pendingQueues.size());
         pendingQueues.get(index).deliverRecords();
@@ -220,6 +224,14 @@ final class JobExecution {
       partitionCounts.put(stage.name(), count);
     }
     return new PlanOptions(1, partitionCounts, false, 0);
+  }
+
+  private boolean tryAwaitCalls() {
+    return callClock.tryAwaitCalls(
+        tasksByGroup.values().stream()
+            .flatMap(List::stream)
+            .map(RestartingTask::getCalls)
+            .toList());
   }
 
   private boolean runCallbacks() {
@@ -304,6 +316,11 @@ final class JobExecution {
     @Override
     public long getDeploymentId() {
       return deploymentId;
+    }
+
+    @Override
+    public CallPort getCallPort() {
+      return callClock;
     }
 
     @Override

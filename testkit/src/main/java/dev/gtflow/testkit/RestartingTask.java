@@ -10,6 +10,7 @@ import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.api.internal.plan.StateConflict;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.chain.ChainCalls;
 import dev.gtflow.runtime.chain.ChainEnvironment;
 import dev.gtflow.runtime.chain.ChainInput;
 import dev.gtflow.runtime.chain.IsolatedStage;
@@ -31,6 +32,7 @@ final class RestartingTask {
   private static final int INTERVAL_GROWTH_DIVISOR = 16;
 
   private final SplittableRandom random;
+  private final CallClock callClock;
   private final Function<KeyedStore, OperatorChain> chainFactory;
   private final List<Bytes> sections = new ArrayList<>();
   private KeyedStore store;
@@ -44,7 +46,9 @@ final class RestartingTask {
       int partition,
       Supplier<LoadedJob> jobLoader,
       ChainEnvironment environment,
+      CallClock callClock,
       SplittableRandom random) {
+    this.callClock = callClock;
     this.random = random;
     this.chainFactory =
         newStore ->
@@ -55,8 +59,10 @@ final class RestartingTask {
   void processRecord(Function<OperatorChain, ChainInput> inputSelector, byte[] record) {
     Encoder batch = new Encoder();
     Codecs.BYTES.write(batch, record);
-    if (inputSelector.apply(chain).processRecords(batch.getArray(), 0, batch.getLength()) == 0) {
-      throw new IllegalStateException("a chain with unbounded outputs and memory refused a record");
+    while (inputSelector.apply(chain).processRecords(batch.getArray(), 0, batch.getLength()) == 0) {
+      if (!runCallbacks() && !callClock.tryAwaitCalls(List.of(getCalls()))) {
+        throw new IllegalStateException("a chain without pending calls refused a record");
+      }
     }
     finishStep();
   }
@@ -66,8 +72,16 @@ final class RestartingTask {
     boolean hasRun = chain.runResumptions() || chain.runTimers();
     if (hasRun) {
       finishStep();
+    } else if (getCalls().countPendingCalls() > 0 && store.getLog().hasChanges()) {
+      // Calls start only after a checkpoint.
+      writeCheckpoint();
+      return true;
     }
     return hasRun;
+  }
+
+  ChainCalls getCalls() {
+    return chain.getCalls();
   }
 
   long getNextTimerMillis() {
@@ -128,6 +142,7 @@ final class RestartingTask {
     if (random.nextInt(2 + stepCount++ / INTERVAL_GROWTH_DIVISOR) == 0) {
       writeCheckpoint();
       if (random.nextBoolean()) {
+        getCalls().close();
         store.close();
         restoreChain();
       }

@@ -45,6 +45,11 @@ public interface ChainEnvironment {
     return deadlineMillis;
   }
 
+  /** Called only for a chain with a {@code mapAsync} stage. */
+  default CallPort getCallPort() {
+    throw new UnsupportedOperationException("this environment runs no mapAsync stage");
+  }
+
   default ClusterClock getClock() {
     return this::getCurrentTimeMillis;
   }

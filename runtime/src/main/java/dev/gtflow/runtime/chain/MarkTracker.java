@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves marks through one task. A stage's input is complete before the least mark of its senders.
@@ -64,6 +65,9 @@ final class MarkTracker {
     final Set<Vertex> fusedSuccessors = new LinkedHashSet<>();
 
     int receiverCount;
+
+    /** Null unless this is a {@code mapAsync} stage. */
+    @Nullable AsyncCalls calls;
 
     /** Whether this stage or a fused one before it has a due timer. */
     boolean isAdvancing;
@@ -232,6 +236,19 @@ final class MarkTracker {
     return millis;
   }
 
+  /** Holds the marks of a stage, if it has any, at the earliest of its pending calls. */
+  void addCalls(String stageName, AsyncCalls calls) {
+    Vertex vertex = vertices.get(stageName);
+    if (vertex != null) {
+      vertex.calls = calls;
+    }
+  }
+
+  /** Counts the result of a call like a timer, since both let a held mark advance. */
+  void recordCallResult() {
+    firedTimerCount++;
+  }
+
   /** Returns whether marks have yet to be applied or passed on. */
   boolean hasWork() {
     return hasWork;
@@ -275,6 +292,11 @@ final class MarkTracker {
       hasWork |= hasDueTimer;
       vertex.isAdvancing =
           hasDueTimer || vertex.fusedSenders.stream().anyMatch(sender -> sender.isAdvancing);
+      if (vertex.calls != null && vertex.calls.getEarliestEventMillis() < vertex.outputMillis) {
+        vertex.outputMillis = vertex.calls.getEarliestEventMillis();
+        // While a call fails, no further result may come to release the mark.
+        vertex.isAdvancing = vertex.calls.getAttempts().findFailure().isEmpty();
+      }
       if (!vertex.isAdvancing
           || firedTimerCount - vertex.sentTimerCount
               >= (long) TIMERS_PER_MARK * vertex.receiverCount) {

@@ -6,6 +6,7 @@ import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.internal.async.AsyncOperator;
 import dev.gtflow.api.internal.compile.ClassCopier;
 import dev.gtflow.api.internal.eventtime.EventCodec;
 import dev.gtflow.api.internal.graph.Channel;
@@ -73,7 +74,7 @@ public final class OperatorChain {
   private final Regroupings regroupings;
   private final Map<String, Object> operatorsByStage = new LinkedHashMap<>();
   private final Map<String, StageRunner> runnersByStage = new LinkedHashMap<>();
-  private final Map<String, Set<ChainOutput>> reachableOutputsByStage = new HashMap<>();
+  private final Map<String, Set<Bounded>> reachableOutputsByStage = new HashMap<>();
   private final Map<String, ChainOutput> sinkOutputs = new HashMap<>();
   private final Map<String, ChainInput> sourceInputs = new HashMap<>();
   private final Map<Integer, ChainInput> channelInputs = new HashMap<>();
@@ -84,6 +85,13 @@ public final class OperatorChain {
   private final Set<String> pausedStageNames = new HashSet<>();
   private final Map<Integer, ChainOutput> outputsByChannelId = new HashMap<>();
   private final Map<Channel, KeySenders> keySendersByChannel = new HashMap<>();
+
+  private final Map<String, AsyncCalls> callsByStage = new LinkedHashMap<>();
+
+  private final ChainCalls calls = new ChainCalls();
+
+  /** Whether any stage of the job has an idle timer, which must then wait for pending calls. */
+  private final boolean hasIdleTimers;
 
   /** Null in a job without event time. */
   private final @Nullable MarkTracker marks;
@@ -123,6 +131,13 @@ public final class OperatorChain {
                 runnersByStage,
                 outputsByChannelId)
             : null;
+    if (marks != null) {
+      callsByStage.forEach(marks::addCalls);
+    }
+    hasIdleTimers =
+        job.graph().stages().stream()
+            .flatMap(stage -> stage.states().stream())
+            .anyMatch(state -> state.kind() == StateSpec.Kind.IDLE_TIMER);
     for (ChannelPlan inbound : chain.inboundChannels()) {
       Channel channel = inbound.channel();
       if (OrderOrigins.isCheckedByReceiver(plan, channel)) {
@@ -199,6 +214,10 @@ public final class OperatorChain {
   public boolean hasTimerCallback(String stageName) {
     return OperatorCallbacks.hasTimerCallback(
         Objects.requireNonNull(operatorsByStage.get(stageName)));
+  }
+
+  public ChainCalls getCalls() {
+    return calls;
   }
 
   public long getProcessedRecordCount() {
@@ -297,7 +316,7 @@ public final class OperatorChain {
         return true;
       }
     }
-    return false;
+    return !calls.isLoaded();
   }
 
   /** Estimates the restored keys that this code must still update before other code gets them. */
@@ -314,10 +333,12 @@ public final class OperatorChain {
                 || tryFireIdleTimer(stageName, runner.getTimers()));
   }
 
-  /** Continues a bounded number of yielded invocations, and returns whether it continued any. */
+  /** Continues a bounded number of yielded invocations and calls, and returns whether it did. */
   public boolean runResumptions() {
-
     boolean hasRun = runCallbacks((stageName, runner) -> runner.tryResume());
+    if (!callsByStage.isEmpty()) {
+      hasRun |= runCalls();
+    }
     MarkTracker tracker = marks;
     if (tracker != null && (hasRun || tracker.hasWork())) {
       tracker.advanceMarks();
@@ -327,6 +348,27 @@ public final class OperatorChain {
       }
     }
     return hasRun;
+  }
+
+  private boolean runCalls() {
+    boolean hasRun = calls.advanceCalls();
+    if (hasIdleTimers && calls.countPendingCalls() > 0 && !hasResumptions()) {
+      long inputMillis = environment.requestIdleLimitMillis(0);
+      callsByStage.forEach(
+          (stageName, stageCalls) ->
+              stageCalls.raiseCauseMillis(
+                  Math.min(inputMillis, getEarliestInputMillis(stageName))));
+    }
+    return runCallbacks((stageName, runner) -> tryEmitCallResult(stageName)) || hasRun;
+  }
+
+  private boolean tryEmitCallResult(String stageName) {
+    AsyncCalls stageCalls = callsByStage.get(stageName);
+    boolean hasEmitted = stageCalls != null && stageCalls.tryEmitResult();
+    if (hasEmitted && marks != null) {
+      marks.recordCallResult();
+    }
+    return hasEmitted;
   }
 
   /** What a resumption or an earlier upstream timer has yet to emit is input that waits. */
@@ -344,7 +386,12 @@ public final class OperatorChain {
     return earliest;
   }
 
+  /** A pending call counts as a timer at the time of its cause. */
   private long getEarliestDeadline(String stageName) {
+    AsyncCalls stageCalls = callsByStage.get(stageName);
+    if (stageCalls != null) {
+      return stageCalls.getEarliestCauseMillis();
+    }
     StageRunner runner = runnersByStage.get(stageName);
     return runner == null
         ? Long.MAX_VALUE
@@ -401,7 +448,11 @@ public final class OperatorChain {
   }
 
   private boolean hasOutputCapacity(String stageName) {
-    for (ChainOutput output : getReachableOutputs(stageName)) {
+    return hasCapacity(getReachableOutputs(stageName));
+  }
+
+  private static boolean hasCapacity(Set<Bounded> outputs) {
+    for (Bounded output : outputs) {
       if (!output.hasCapacity()) {
         return false;
       }
@@ -409,7 +460,14 @@ public final class OperatorChain {
     return true;
   }
 
-  private Set<ChainOutput> getReachableOutputs(String stageName) {
+  /** Returns what a record for a stage can fill, which includes that stage's own calls. */
+  private Set<Bounded> listInputLimits(String stageName) {
+    Set<Bounded> limits = new LinkedHashSet<>(getReachableOutputs(stageName));
+    Optional.ofNullable(callsByStage.get(stageName)).ifPresent(limits::add);
+    return limits;
+  }
+
+  private Set<Bounded> getReachableOutputs(String stageName) {
     return reachableOutputsByStage.computeIfAbsent(stageName, name -> new LinkedHashSet<>());
   }
 
@@ -444,6 +502,13 @@ public final class OperatorChain {
           && TypeChecker.hasArrivalOrder(plan.graph(), name)) {
         operator.trackGaps(runner);
       }
+      if (runner.getOperator() instanceof AsyncOperator<?, ?, ?> operator) {
+        AsyncCalls stageCalls = new AsyncCalls(name, runner, invocation, environment.getCallPort());
+        operator.setScheduler(stageCalls);
+        runner.getRecordCounts().put("pending-calls", stageCalls::getPendingCount);
+        callsByStage.put(name, stageCalls);
+        calls.addStage(stageCalls);
+      }
       runnersByStage.put(name, runner);
       operatorsByStage.put(name, runner.getOperator());
     }
@@ -459,8 +524,9 @@ public final class OperatorChain {
   }
 
   private ChainInput createInput(String stageName, Codec<Object> codec, Emitter<Object> target) {
+    Set<Bounded> limits = listInputLimits(stageName);
     return new ChainInput(
-        stageName, invocation, environment, codec, target, () -> hasOutputCapacity(stageName));
+        stageName, invocation, environment, codec, target, () -> hasCapacity(limits));
   }
 
   /** Returns an emitter that reaches every consumer of one output. */
@@ -471,7 +537,7 @@ public final class OperatorChain {
     for (Channel channel : chain.fusedChannels()) {
       if (isConsumer.test(channel)) {
         consumers.add(createFusedReceiver(channel));
-        getReachableOutputs(stageName).addAll(getReachableOutputs(channel.toStage()));
+        getReachableOutputs(stageName).addAll(listInputLimits(channel.toStage()));
       }
     }
     for (ChannelPlan outbound : chain.outboundChannels()) {

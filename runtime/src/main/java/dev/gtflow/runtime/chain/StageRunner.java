@@ -88,10 +88,14 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
         stage.kind().usesEventTime()
             ? invocation.store.createTimers(StateNames.ofTimers(stage))
             : null;
-    defaultTimer =
-        stage.key().isEmpty() || eventTimers != null
-            ? eventTimers
-            : createTimer(StateNames.ofTimers(stage), this::fireDefaultTimer);
+    if (stage.kind() == StageKind.ASYNC) {
+      defaultTimer = invocation.store.createTimers(StateNames.ofTimers(stage));
+    } else {
+      defaultTimer =
+          stage.key().isEmpty() || eventTimers != null
+              ? eventTimers
+              : createTimer(StateNames.ofTimers(stage), this::fireDefaultTimer);
+    }
     resumptions =
         stage.key().isEmpty()
             ? null
@@ -179,6 +183,15 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
       runCallback(() -> operator.onTimer(endMillis));
     }
     return isDue;
+  }
+
+  /** Cancels the default timers of a {@code mapAsync} stage, and returns their encoded keys. */
+  List<byte[]> takeTimerKeys() {
+    List<byte[]> keys = new ArrayList<>();
+    while (((TimerColumn) getDefaultTimer()).trySelectDueKey(Long.MAX_VALUE - 1)) {
+      keys.add(invocation.store.copyCurrentKey());
+    }
+    return keys;
   }
 
   /** Passes some keys to the operator's {@link RestoreHandler}, and returns whether more remain. */

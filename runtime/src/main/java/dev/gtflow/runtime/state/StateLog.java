@@ -72,6 +72,8 @@ public final class StateLog implements CheckpointParticipant {
   private boolean areMergesHeld;
   private boolean mayBlock;
   private boolean hasCommitted;
+  private long writtenSectionCount;
+  private long durableSectionCount;
 
   /** Completes when the runs next change, if a replay or an import has flushed. */
   private CompletableFuture<Void> capacity = CompletableFuture.completedFuture(null);
@@ -184,6 +186,15 @@ public final class StateLog implements CheckpointParticipant {
     return getRuns().isBacklogged() || schedule.isTailFull();
   }
 
+  /** Returns the sections written in this epoch. The next one holds every change made so far. */
+  public long getWrittenSectionCount() {
+    return writtenSectionCount;
+  }
+
+  public long getDurableSectionCount() {
+    return durableSectionCount;
+  }
+
   @Override
   public CheckpointSection writeSection() {
     if (!store.getReader().isReplayFinished()) {
@@ -229,9 +240,11 @@ public final class StateLog implements CheckpointParticipant {
             columns.getTotals(),
             manifest.map(this::createRoot),
             changes);
+    writtenSectionCount++;
     return new CheckpointSection(
         section.encodeParts(),
         () -> {
+          durableSectionCount++;
           releaseChanges.run();
           manifest.ifPresent(getRuns()::confirmManifest);
           isAppendNeeded |= trimsMuch;

@@ -49,6 +49,12 @@ public final class ChainDriver implements TaskComponent {
   /** The cluster's time may step, so a distant timer is looked at again after this long. */
   private static final long MAX_SLEEP_MILLIS = 10_000;
 
+  /** A drain waits this long for calls. The rest are state, so a failing service blocks no fix. */
+  private static final long MAX_CALL_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Keeps the published stall cause current while calls are pending. */
+  private static final long CALL_POLL_MILLIS = 1000;
+
   private static final long NO_TIMER = Long.MAX_VALUE;
 
   private final JobGraph graph;
@@ -63,7 +69,9 @@ public final class ChainDriver implements TaskComponent {
   /** Null unless an idle timer has a long timeout. */
   private final @Nullable InterruptionHistory interruptions;
 
-  private @Nullable CompletableFuture<Void> deferredWorkDone;
+  private final FlushWaiters flushWaiters;
+
+  private long lastOpenNanos;
   private boolean isContinuationScheduled;
   private long lastInputTurnNanos;
   private int roundsWithoutInput;
@@ -93,6 +101,8 @@ public final class ChainDriver implements TaskComponent {
             .metrics()
             .counter(
                 "gtflow_task_records_total", "Input records processed.", spec.getMetricLabels());
+    flushWaiters = new FlushWaiters(chain.getCalls());
+    lastOpenNanos = loop.nowNanos();
     selector = new InputSelector(spec, phase, chain, ports, store.getNodeMemory());
     interruptions =
         store.getIdleTimers().stream()
@@ -144,7 +154,10 @@ public final class ChainDriver implements TaskComponent {
   }
 
   long countPendingUpdates() {
-    return chain.countPendingUpdates();
+    return chain.countPendingUpdates()
+        + (loop.nowNanos() - lastOpenNanos < MAX_CALL_DRAIN_NANOS
+            ? chain.getCalls().countPendingCalls()
+            : 0);
   }
 
   boolean hasDeferredWork() {
@@ -173,7 +186,11 @@ public final class ChainDriver implements TaskComponent {
   }
 
   private void runTimeSlice() {
-    long deadlineNanos = loop.nowNanos() + TIME_SLICE_NANOS;
+    long startNanos = loop.nowNanos();
+    if (selector.getPhase().isOpen()) {
+      lastOpenNanos = startNanos;
+    }
+    long deadlineNanos = startNanos + TIME_SLICE_NANOS;
     // The completion of the checkpoint is an action on the loop, so it resumes the work.
     for (int round = 1; !store.isCheckpointNeeded(); round++) {
       JobThread.awaitFreeHeap();
@@ -190,12 +207,9 @@ public final class ChainDriver implements TaskComponent {
     }
   }
 
-  /** Completes when no operator has work left over from the input processed so far. */
+  /** Completes when no operator has work or calls left over from the input processed so far. */
   CompletableFuture<Void> awaitDeferredWork() {
-    if (deferredWorkDone == null) {
-      deferredWorkDone = new CompletableFuture<>();
-    }
-    return deferredWorkDone;
+    return flushWaiters.addWaiter();
   }
 
   /** See {@link StateLog#getInheritedIndexes}. */
@@ -223,7 +237,7 @@ public final class ChainDriver implements TaskComponent {
   @Override
   public Optional<String> getStallCause() {
     if (!isBlockedByState()) {
-      return Optional.empty();
+      return chain.getCalls().findStallCause();
     }
     return Optional.of(
         store.getLog().isBacklogged()
@@ -233,6 +247,7 @@ public final class ChainDriver implements TaskComponent {
 
   @Override
   public void close() {
+    chain.getCalls().close();
     store.close();
     selector.close();
   }
@@ -241,10 +256,8 @@ public final class ChainDriver implements TaskComponent {
   private boolean runRound() {
     List<Input> inputs = selector.selectInputs();
     boolean hasProgress = chain.runResumptions();
-    if (deferredWorkDone != null && !hasDeferredWork()) {
-      CompletableFuture<Void> done = deferredWorkDone;
-      deferredWorkDone = null;
-      done.complete(null);
+    if (!flushWaiters.isEmpty() && !hasDeferredWork()) {
+      flushWaiters.completeWaiters();
     }
     if (selector.getPhase().isOpen() && chain.runTimers()) {
       hasProgress = true;
@@ -305,6 +318,11 @@ public final class ChainDriver implements TaskComponent {
   private void scheduleWakeUp() {
     long nowMillis = ports.getCurrentTimeMillis();
     long timerMillis = selector.getPhase().isOpen() ? getNextTimerMillis(nowMillis) : NO_TIMER;
+    if (chain.getCalls().countPendingCalls() > 0) {
+      long callDelayMillis =
+          TimeUnit.NANOSECONDS.toMillis(chain.getCalls().getNextDueNanos() - loop.nowNanos()) + 1;
+      timerMillis = Math.min(timerMillis, nowMillis + Math.min(callDelayMillis, CALL_POLL_MILLIS));
+    }
     // Other tasks free state memory without notifying this one.
     long targetMillis =
         isBlockedByState()

@@ -4,9 +4,11 @@ import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.protocol.env.ClusterClock;
+import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.range.RangeMap;
+import dev.gtflow.runtime.chain.CallPort;
 import dev.gtflow.runtime.chain.ChainEnvironment;
 import dev.gtflow.runtime.chain.ChainOutput;
 import dev.gtflow.runtime.channel.ChannelContext;
@@ -19,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 
 /** The queues that feed a task's operator chain, and the channels and sinks that it writes to. */
 final class ChainPorts implements ChainEnvironment {
@@ -29,12 +32,14 @@ final class ChainPorts implements ChainEnvironment {
   private final TaskSpec spec;
   private final TaskChannels channels;
   private final InputWatermark watermark;
+  private final ChannelContext context;
   private final Map<String, SourceQueue> sourceQueues = new HashMap<>();
 
   ChainPorts(
       TaskSpec spec, NodeServices services, ChannelContext context, InputWatermark watermark) {
     this.watermark = watermark;
     this.services = services;
+    this.context = context;
     jobName = spec.job().name();
     this.spec = spec;
     channels = new TaskChannels(spec, services, context, this::getChannelQueue);
@@ -124,6 +129,11 @@ final class ChainPorts implements ChainEnvironment {
   }
 
   @Override
+  public CallPort getCallPort() {
+    return new TaskCallPort(context, services.environment());
+  }
+
+  @Override
   public ClusterClock getClock() {
     return services.clock();
   }
@@ -154,6 +164,29 @@ final class ChainPorts implements ChainEnvironment {
             labels);
     // A Prometheus counter must not fall.
     return amount -> (amount < 0 ? decrements : increments).add(Math.abs(amount));
+  }
+
+  private record TaskCallPort(ChannelContext context, Environment environment) implements CallPort {
+    @Override
+    public long nowNanos() {
+      return context.getLoop().nowNanos();
+    }
+
+    @Override
+    public RandomGenerator createRandom() {
+      return environment.createRandom();
+    }
+
+    /** The task makes progress after any action. */
+    @Override
+    public void wakeUp() {
+      context.getLoop().execute(() -> {});
+    }
+
+    @Override
+    public void requestCheckpoint() {
+      context.requestCheckpoint();
+    }
   }
 
   private record ChannelOutput(OutboundChannel channel) implements ChainOutput {

@@ -77,7 +77,9 @@ public final class EventTimeJob implements Job {
     JOIN_AS_OF,
     JOIN_BROADCAST,
     STATE_PROGRAM,
-    JOIN_INTERVAL
+    JOIN_INTERVAL,
+    ASYNC,
+    UNORDERED_ASYNC
   }
 
   private interface Model extends Function<Batch, List<TimedItem>> {}
@@ -118,12 +120,14 @@ public final class EventTimeJob implements Job {
 
   private final long seed;
   private final int tableDivisor;
+  private final CallService service;
   private final List<Kind> stepKinds;
   private final Map<String, Node> nodesBySink = new TreeMap<>();
   private Codec<Item> codec = ITEMS;
 
   /** A broadcast table must fit in memory, so it has only one of {@code tableDivisor} records. */
-  public EventTimeJob(long seed, int tableDivisor) {
+  public EventTimeJob(long seed, int tableDivisor, CallService service) {
+    this.service = service;
     this.seed = seed;
     this.tableDivisor = tableDivisor;
     stepKinds =
@@ -217,6 +221,8 @@ public final class EventTimeJob implements Job {
                       .filter(timed -> timed.item.value % 3 != 0)
                       .toList(),
               key);
+      case ASYNC -> addCalls(name, first, keyed);
+      case UNORDERED_ASYNC -> addCalls(name, first, first.flow.unordered());
       case TUMBLING_WINDOWS ->
           modelEachKey(
               first,
@@ -313,14 +319,41 @@ public final class EventTimeJob implements Job {
                   KeyStates states = KeyStates.requestStates(context, isReordered);
                   return item -> {
                     output.emit(runProgram(states, item, context.getCurrentTimeMillis()));
-                    if (isInvalid(item)) {
-                      throw new IllegalArgumentException("the value is a multiple of 7");
-                    }
+                    requireValid(item);
                   };
                 }),
             EventTimeJob::runPrograms);
       }
     };
+  }
+
+  /** The call for an invalid item fails for good, and becomes a dead letter. */
+  private Node addCalls(String name, Node input, EventFlow<Item, ?> flow) {
+    UnaryOperator<Item> answer = item -> new Item(item.key, 3 * item.value + 1);
+    return new Node(
+        flow.mapAsync(
+            name,
+            codec,
+            CallService.OPTIONS
+                .withRetryIf(failure -> !(failure instanceof IllegalArgumentException))
+                .withDeadLetters(),
+            (item, key) ->
+                service
+                    .startAttempt(new CallService.Request(name, item, /* isUnique= */ false), key)
+                    .thenApply(ignored -> answer.apply(requireValid(item)))),
+        batch ->
+            batch.computeFlow(input).stream()
+                .filter(timed -> !isInvalid(timed.item))
+                .map(timed -> new TimedItem(timed.timeMillis, answer.apply(timed.item)))
+                .toList(),
+        input.key);
+  }
+
+  private static Item requireValid(Item item) {
+    if (isInvalid(item)) {
+      throw new IllegalArgumentException("the value is a multiple of 7");
+    }
+    return item;
   }
 
   private static boolean isInvalid(Item item) {

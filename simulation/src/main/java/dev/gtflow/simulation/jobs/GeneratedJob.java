@@ -86,7 +86,9 @@ public final class GeneratedJob implements Job {
     WINDOW,
     ZIP,
     LOOKUP,
-    STATE_PROGRAM
+    STATE_PROGRAM,
+    ASYNC,
+    UNORDERED_ASYNC
   }
 
   private record Step(
@@ -126,6 +128,7 @@ public final class GeneratedJob implements Job {
 
   private final long seed;
   private final Runnable onFilteredRecord;
+  private final CallService service;
   private final Map<String, SinkModel> sinkModels = new TreeMap<>();
   private final List<StepModel> stepModels = new ArrayList<>();
   private int windowDepth;
@@ -135,7 +138,8 @@ public final class GeneratedJob implements Job {
   private boolean isStateReordered;
   private boolean isFailing;
 
-  public GeneratedJob(long seed, Runnable onFilteredRecord) {
+  public GeneratedJob(long seed, Runnable onFilteredRecord, CallService service) {
+    this.service = service;
     this.seed = seed;
     this.onFilteredRecord = onFilteredRecord;
   }
@@ -233,6 +237,7 @@ public final class GeneratedJob implements Job {
   private static BinaryOperator<Item> createFunction(Kind kind) {
     return switch (kind) {
       case MAP -> (item, other) -> item.mixDigest(1);
+      case ASYNC, UNORDERED_ASYNC -> (item, other) -> item.mixDigest(2);
       case SUM, SHUFFLE, REDUCE_COMMUTATIVE -> {
         long[] sum = {0};
         yield (item, other) -> item.withDigest(sum[0] += item.digest());
@@ -253,6 +258,8 @@ public final class GeneratedJob implements Job {
     String name = qualifyName(kind.name());
     return switch (kind) {
       case MAP -> flow.map(name, CODEC, item -> item.mixDigest(1));
+      case ASYNC -> addCalls(name, keyItems(flow));
+      case UNORDERED_ASYNC -> addReorder(addCalls(name, flow.unordered()));
       case DEDUPLICATE ->
           keyItems(addFilters(flow.atLeastOnce())).deduplicate(name, Item::sequence);
       case REORDER -> addReorder(addFilters(flow.unordered()));
@@ -323,6 +330,18 @@ public final class GeneratedJob implements Job {
                       new Item(
                           row.orElse(item).key(), item.sequence(), item.digest(), item.isAudit()));
     };
+  }
+
+  private <O extends Unordered> Flow<Item, O, ExactlyOnce> addCalls(
+      String name, Flow<Item, O, ExactlyOnce> flow) {
+    return flow.mapAsync(
+        name,
+        CODEC,
+        CallService.OPTIONS,
+        (item, key) ->
+            service
+                .startAttempt(new CallService.Request(name, item, /* isUnique= */ true), key)
+                .thenApply(ignored -> item.mixDigest(2)));
   }
 
   /** Precedes each item by an invalid one, whose effects the dead-letter guard must roll back. */

@@ -145,13 +145,14 @@ final class LineageChecker {
           interleavesInputs(stage) && !isLookupJoin(stage)
               ? Optional.of(stage.name())
               : input.arrivalOrderStage();
-      case SINK, TRANSFORM, PROGRESS, DEDUPLICATE, COMMUTATIVE_PROCESS -> input.arrivalOrderStage();
+      case SINK, TRANSFORM, PROGRESS, DEDUPLICATE, COMMUTATIVE_PROCESS, ASYNC ->
+          input.arrivalOrderStage();
     };
   }
 
   private static Optional<String> findUnequalRepeatsStage(
       Stage stage, List<ChannelType> inputTypes, Lineage input) {
-    if (stage.kind().isProcess()
+    if ((stage.kind().isProcess() || stage.kind() == StageKind.ASYNC)
         && inputTypes.stream().anyMatch(type -> type.delivery() == Delivery.AT_LEAST_ONCE)) {
       return input.unequalRepeatsStage().or(() -> Optional.of(stage.name()));
     }

@@ -27,7 +27,9 @@ public enum StageKind {
   /** Has complete inputs, and the time before which they are complete as its clock. */
   EVENT_TIME,
   /** Like EVENT_TIME, but every partition gets all of the second input. */
-  BROADCAST_JOIN;
+  BROADCAST_JOIN,
+  /** Calls a service for each record, and keeps each key's order and its input's completeness. */
+  ASYNC;
 
   public boolean usesEventTime() {
     return this == EVENT_TIME || this == BROADCAST_JOIN;

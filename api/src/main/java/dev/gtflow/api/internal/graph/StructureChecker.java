@@ -144,6 +144,7 @@ final class StructureChecker {
       case EVENT_TIME -> (inputCount == 1 || inputCount == 2) && isKeyed;
       case COMMUTATIVE_PROCESS, BROADCAST_JOIN -> inputCount == 2 && isKeyed;
       case PROGRESS,
+          ASYNC,
           DEDUPLICATE,
           REORDER,
           COMMIT_ORDER,

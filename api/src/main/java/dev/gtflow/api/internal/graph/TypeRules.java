@@ -11,7 +11,9 @@ public final class TypeRules {
   public static ChannelType inferOutputType(
       Stage stage, List<ChannelType> inputTypes, int outputIndex) {
     boolean passesMarks =
-        (stage.kind() == StageKind.TRANSFORM || stage.kind().usesEventTime())
+        (stage.kind() == StageKind.TRANSFORM
+                || stage.kind() == StageKind.ASYNC
+                || stage.kind().usesEventTime())
             && inputTypes.stream().allMatch(ChannelType::isComplete);
     return inferOutputType(stage, inputTypes, stage.outputs().get(outputIndex).element())
         .withCompleteness(outputIndex == 0 && (passesMarks || stage.kind() == StageKind.PROGRESS));
@@ -27,7 +29,7 @@ public final class TypeRules {
     return switch (stage.kind()) {
       case SOURCE, REORDER, IDEMPOTENT_AGGREGATE ->
           new ChannelType(element, keyOrder, Delivery.EXACTLY_ONCE);
-      case TRANSFORM, PROGRESS, PROCESS, COMMUTATIVE_PROCESS, SINK -> inherited;
+      case TRANSFORM, PROGRESS, PROCESS, COMMUTATIVE_PROCESS, ASYNC, SINK -> inherited;
       case DEDUPLICATE ->
           inherited.ordering().satisfies(keyOrder)
               ? inherited.withDelivery(Delivery.EXACTLY_ONCE)
