@@ -124,7 +124,16 @@ check_mutation migration_keeps_row_order StateMigration \
 check_mutation migration_omits_timers StateMigration \
   '.flatMap(stage -> stage.findState(' '.filter(stage -> state.kind() != StateSpec.Kind.TIMER).flatMap(stage -> stage.findState('
 
+check_mutation call_precedes_its_checkpoint AsyncCalls \
+  'call.sectionNumber > store.getLog().getDurableSectionCount()' 'false'
+check_mutation restore_omits_calls AsyncCalls \
+  'runner.runCallback(operator::reloadCalls);' ''
+check_mutation result_overtakes_earlier_call AsyncCalls \
+  'equals(requireNonNull(callsByKey.get(key)).getFirst())' 'requireNonNull(callsByKey.get(key)).remove(this) && callsByKey.get(key).offerFirst(this)'
+
 options=(--jobs EVENT_TIME)
+check_mutation mark_overtakes_calls AsyncCalls \
+  'callCountsByTime.isEmpty() ?' 'true ?'
 check_mutation mark_ignores_slow_senders SenderMarks \
   'return millis;' 'return Arrays.stream(marks).max().orElseThrow();'
 check_mutation mark_overtakes_timers MarkTracker \

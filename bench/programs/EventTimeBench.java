@@ -10,6 +10,7 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.format.RecordFormat;
 import dev.gtflow.api.library.EventWindows;
 import dev.gtflow.api.library.WindowAggregate;
+import dev.gtflow.api.operator.AsyncOptions;
 import dev.gtflow.client.ClientConfig;
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.Producer;
@@ -40,6 +41,8 @@ public final class EventTimeBench implements Job {
   private static final Key<String> DEVICE = Key.ofString("device");
   private static final RecordFormat<Line> FORMAT = RecordFormat.ofJson(Line.class);
   private static final Codec<Count> COUNTS = Codecs.ofRecord(Count.class);
+  private static final AsyncOptions CALL_OPTIONS = AsyncOptions.of(1024, Duration.ofSeconds(5));
+  private static final long CALL_MILLIS = 50;
 
   @Override
   public void define(Pipeline pipeline, JobParameters parameters) {
@@ -78,6 +81,10 @@ public final class EventTimeBench implements Job {
                 .unordered()
                 .keyBy(DEVICE, Line::device);
           }
+          case "async" ->
+              lines
+                  .mapAsync("call", FORMAT.getCodec(), CALL_OPTIONS, EventTimeBench::startCall)
+                  .keyBy(DEVICE, Line::device);
           case "tumbling", "hopping", "days", "sessions" -> lines;
           default -> throw new IllegalArgumentException("unknown operator " + operator);
         };
@@ -93,6 +100,12 @@ public final class EventTimeBench implements Job {
           default -> input.aggregateWindows("count", EventWindows.ofTumbling(WINDOW), count);
         };
     counts.writeTo("out", Guarantee.unordered().exactlyOnce());
+  }
+
+  /** Stands for a service with a fixed latency, so the time of a real client is not measured. */
+  private static CompletableFuture<Line> startCall(Line line, String idempotencyKey) {
+    return new CompletableFuture<Line>()
+        .completeOnTimeout(line, CALL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** Parses, shuffles and counts alike, but has no marks and closes nothing. */

@@ -25,6 +25,7 @@ class ManualExamplesTest {
         "channel-types.md",
         "job-api.md",
         "testing-jobs.md",
+        "async-calls.md",
         "event-time.md"
       })
   void quotesOnlyCompiledCode(String pageName) throws IOException {

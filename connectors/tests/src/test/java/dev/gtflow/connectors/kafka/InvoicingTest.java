@@ -60,7 +60,7 @@ class InvoicingTest {
       cluster.runCommand("flush restored");
       assertThat(cluster.runCommand("read restored invoices").lines())
           .containsExactly(
-              "{\"customer\":\"acme\",\"month\":\"2027-01-01\",\"amount\":375.38,\"unpricedKm\":50.0}");
+              "{\"customer\":\"acme\",\"month\":\"2027-01-01\",\"amount\":375.38,\"unpricedKm\":50.0,\"unverifiedFuel\":60.00}");
     }
   }
 

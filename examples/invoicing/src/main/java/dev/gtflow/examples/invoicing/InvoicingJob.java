@@ -1,10 +1,13 @@
 package dev.gtflow.examples.invoicing;
 
 import dev.gtflow.api.Completeness;
+import dev.gtflow.api.EventFlow;
 import dev.gtflow.api.Guarantee;
 import dev.gtflow.api.Job;
 import dev.gtflow.api.JobParameters;
 import dev.gtflow.api.Key;
+import dev.gtflow.api.KeyOrdered;
+import dev.gtflow.api.KeyedEventFlow;
 import dev.gtflow.api.Pipeline;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
@@ -12,11 +15,13 @@ import dev.gtflow.api.format.RecordFormat;
 import dev.gtflow.api.library.EventWindows;
 import dev.gtflow.api.library.Window;
 import dev.gtflow.api.library.WindowAggregate;
+import dev.gtflow.api.operator.AsyncOptions;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.OneInputOperator;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -25,7 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 
-/** Bills each customer monthly for distance, at the tariff of its time, and for fuel. */
+/** Bills each customer monthly for distance, at the tariff of its time, for tolls and for fuel. */
 public final class InvoicingJob implements Job {
   record Position(
       String gateway,
@@ -35,23 +40,40 @@ public final class InvoicingJob implements Job {
       Instant time,
       BigDecimal odometerKm) {}
 
-  record Purchase(String issuer, UUID id, String customer, Instant time, BigDecimal amount) {}
+  record Purchase(
+      String issuer, UUID id, String truck, String customer, Instant time, BigDecimal amount) {}
 
   record Tariff(String publisher, String zone, Instant validFrom, BigDecimal pricePerKm) {}
 
   record Leg(String truck, String customer, String zone, BigDecimal km) {}
 
-  record Charge(String customer, BigDecimal amount, BigDecimal unpricedKm) {
-    static final Charge ZERO = new Charge("", BigDecimal.ZERO, BigDecimal.ZERO);
+  record Charge(
+      String customer, BigDecimal amount, BigDecimal unpricedKm, BigDecimal unverifiedFuel) {
+    static final Charge ZERO = ofAmount("", BigDecimal.ZERO);
+
+    static Charge ofAmount(String customer, BigDecimal amount) {
+      return new Charge(customer, amount, BigDecimal.ZERO, BigDecimal.ZERO);
+    }
 
     Charge addCharge(Charge other) {
-      return new Charge(other.customer, amount.add(other.amount), unpricedKm.add(other.unpricedKm));
+      return new Charge(
+          other.customer,
+          amount.add(other.amount),
+          unpricedKm.add(other.unpricedKm),
+          unverifiedFuel.add(other.unverifiedFuel));
     }
   }
 
-  record Invoice(String customer, LocalDate month, BigDecimal amount, BigDecimal unpricedKm) {}
+  /** {@code unverifiedFuel} is the part of the amount that was paid while the truck was silent. */
+  record Invoice(
+      String customer,
+      LocalDate month,
+      BigDecimal amount,
+      BigDecimal unpricedKm,
+      BigDecimal unverifiedFuel) {}
 
   private static final ZoneId TIME_ZONE = ZoneId.of("Europe/Berlin");
+  private static final Duration TEN_MINUTES = Duration.ofMinutes(10);
   private static final Key<String> TRUCK = Key.ofString("truck");
   private static final Key<String> CUSTOMER = Key.ofString("customer");
   private static final Codec<Charge> CHARGES = Codecs.ofRecord(Charge.class);
@@ -79,17 +101,33 @@ public final class InvoicingJob implements Job {
             Completeness.of(Tariff::validFrom, List.of("pricing")));
 
     var tariffsByZone = tariffs.keyBy(Key.ofString("zone"), Tariff::zone);
-    var distanceCharges =
-        positions
-            .keyBy(TRUCK, Position::truck)
+    var positionsByTruck = positions.keyBy(TRUCK, Position::truck);
+    var legs =
+        positionsByTruck
             .process("legs", Codecs.ofRecord(Leg.class), InvoicingJob::measureLegs)
-            .keyBy(TRUCK, Leg::truck)
-            .joinBroadcast("price", tariffsByZone, Leg::zone, CHARGES, InvoicingJob::priceLeg);
-    var fuelCharges =
+            .keyBy(TRUCK, Leg::truck);
+    var distanceCharges =
+        legs.joinBroadcast("price", tariffsByZone, Leg::zone, CHARGES, InvoicingJob::priceLeg);
+    var uniquePurchases =
         purchases
             .keyBy(CUSTOMER, Purchase::customer)
-            .deduplicate("unique", Codecs.UUID, Purchase::id, Duration.ofDays(7))
-            .map("fuel-charges", CHARGES, InvoicingJob::pricePurchase);
+            .deduplicate("unique", Codecs.UUID, Purchase::id, Duration.ofDays(7));
+    var fuelCharges = uniquePurchases.map("fuel-charges", CHARGES, InvoicingJob::pricePurchase);
+    var unverifiedFuel =
+        uniquePurchases
+            .keyBy(TRUCK, Purchase::truck)
+            .leftJoinInterval(
+                "locate",
+                positionsByTruck,
+                TEN_MINUTES,
+                TEN_MINUTES,
+                CHARGES,
+                InvoicingJob::verifyPurchase);
+    var charges = distanceCharges.merge(fuelCharges).merge(unverifiedFuel);
+    String tollAddress = parameters.getString("tollService", "");
+    if (!tollAddress.isEmpty()) {
+      charges = charges.merge(addTolls(legs, new TollService(URI.create(tollAddress))));
+    }
     var total =
         new WindowAggregate<>(
             CHARGES,
@@ -97,11 +135,19 @@ public final class InvoicingJob implements Job {
             Charge::addCharge,
             Codecs.ofRecord(Invoice.class),
             InvoicingJob::createInvoice);
-    distanceCharges
-        .merge(fuelCharges)
+    charges
         .keyBy(CUSTOMER, Charge::customer)
         .aggregateWindows("monthly", EventWindows.ofMonths(TIME_ZONE), total)
         .writeTo("invoices", Guarantee.orderedBy(CUSTOMER).exactlyOnce());
+  }
+
+  private static EventFlow<Charge, KeyOrdered> addTolls(
+      KeyedEventFlow<String, Leg, KeyOrdered> legs, TollService service) {
+    AsyncOptions options =
+        AsyncOptions.of(64, Duration.ofSeconds(5))
+            .withRetryIf(failure -> !(failure instanceof TollService.RejectedException))
+            .withDeadLetters();
+    return legs.mapAsync("tolls", CHARGES, options, service::priceLeg);
   }
 
   /** Gets a truck's positions in time order, whichever gateway uploaded them, and when. */
@@ -121,17 +167,23 @@ public final class InvoicingJob implements Job {
 
   private static Charge priceLeg(Leg leg, Optional<Tariff> tariff) {
     return tariff.isPresent()
-        ? new Charge(leg.customer, leg.km.multiply(tariff.get().pricePerKm), BigDecimal.ZERO)
-        : new Charge(leg.customer, BigDecimal.ZERO, leg.km);
+        ? Charge.ofAmount(leg.customer, leg.km.multiply(tariff.get().pricePerKm))
+        : new Charge(leg.customer, BigDecimal.ZERO, leg.km, BigDecimal.ZERO);
   }
 
   private static Charge pricePurchase(Purchase purchase) {
-    return new Charge(purchase.customer, purchase.amount, BigDecimal.ZERO);
+    return Charge.ofAmount(purchase.customer, purchase.amount);
+  }
+
+  /** Runs once for each position near the purchase, or once without a position. */
+  private static Charge verifyPurchase(Purchase purchase, Optional<Position> position) {
+    BigDecimal unverified = position.isPresent() ? BigDecimal.ZERO : purchase.amount;
+    return new Charge(purchase.customer, BigDecimal.ZERO, BigDecimal.ZERO, unverified);
   }
 
   private static Invoice createInvoice(String customer, Window month, Charge total) {
     LocalDate firstDay = LocalDate.ofInstant(month.getStart(), TIME_ZONE);
     BigDecimal amount = total.amount.setScale(2, RoundingMode.HALF_UP);
-    return new Invoice(customer, firstDay, amount, total.unpricedKm);
+    return new Invoice(customer, firstDay, amount, total.unpricedKm, total.unverifiedFuel);
   }
 }

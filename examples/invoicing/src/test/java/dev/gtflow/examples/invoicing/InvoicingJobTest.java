@@ -22,14 +22,15 @@ class InvoicingJobTest {
           assertThat(tester.readSink("invoices", InvoicingJob.Invoice.class)).isEmpty();
 
           sendFile(tester, "tariffs");
-          // 100 km at 0.30, 100.5 km at 0.35, and one purchase of 310.20.
+          // 100 km at 0.30, 100.5 km at 0.35, and purchases of 250.20 and 60.00.
           assertThat(tester.readSink("invoices", InvoicingJob.Invoice.class))
               .containsExactly(
                   new InvoicingJob.Invoice(
                       "acme",
                       LocalDate.of(2027, 1, 1),
                       new BigDecimal("375.38"),
-                      new BigDecimal("50.0")));
+                      new BigDecimal("50.0"),
+                      new BigDecimal("60.00")));
           assertThat(tester.readSink("telemetry-late", InvoicingJob.Position.class))
               .extracting(InvoicingJob.Position::odometerKm)
               .containsExactly(new BigDecimal("1270.0"));
