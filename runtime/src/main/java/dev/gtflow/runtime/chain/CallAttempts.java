@@ -143,7 +143,6 @@ final class CallAttempts {
     return running.values().iterator().next();
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The callback gets both outcomes.
   private void startAttempt(Call call, int number) {
     CompletableFuture<?> future = startFuture(call::startAttempt);
     Attempt attempt =

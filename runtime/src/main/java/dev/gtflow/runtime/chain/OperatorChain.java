@@ -35,7 +35,6 @@ import java.lang.invoke.MethodHandles;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -74,15 +73,11 @@ public final class OperatorChain {
   private final Regroupings regroupings;
   private final Map<String, Object> operatorsByStage = new LinkedHashMap<>();
   private final Map<String, StageRunner> runnersByStage = new LinkedHashMap<>();
-  private final Map<String, Set<Bounded>> reachableOutputsByStage = new HashMap<>();
+  private final StageDependencies dependencies;
   private final Map<String, ChainOutput> sinkOutputs = new HashMap<>();
   private final Map<String, ChainInput> sourceInputs = new HashMap<>();
   private final Map<Integer, ChainInput> channelInputs = new HashMap<>();
 
-  /** For each stage, the stages of this chain whose output can reach it. */
-  private final Map<String, Set<String>> upstreamNamesByStage = new HashMap<>();
-
-  private final Set<String> pausedStageNames = new HashSet<>();
   private final Map<Integer, ChainOutput> outputsByChannelId = new HashMap<>();
   private final Map<Channel, KeySenders> keySendersByChannel = new HashMap<>();
 
@@ -111,12 +106,12 @@ public final class OperatorChain {
     chain = plan.findChain(groupId).orElseThrow();
     invocation =
         new Invocation(store, partition, environment.getRangeMap(chain).getRange(partition));
+    dependencies = new StageDependencies(chain);
     leakDetector = new LeakDetector(environment::nowNanos);
     // Downstream first, because an operator receives its emitters when it is created.
     for (int index = chain.stages().size() - 1; index >= 0; index--) {
       addStage(chain.stages().get(index));
     }
-    chain.getStageNames().forEach(this::addUpstreamNames);
     regroupings = new Regroupings(store, operatorsByStage.values());
     marks =
         plan.graph().stages().stream().anyMatch(stage -> stage.kind() == StageKind.PROGRESS)
@@ -259,9 +254,7 @@ public final class OperatorChain {
 
   /** Pauses exactly the timers and resumptions that may cause output of these stages. */
   public void pauseCallbacksInto(List<String> stageNames) {
-    pausedStageNames.clear();
-    pausedStageNames.addAll(stageNames);
-    stageNames.forEach(name -> pausedStageNames.addAll(getUpstreamNames(name)));
+    dependencies.pauseCallbacksInto(stageNames);
   }
 
   /** Throws a {@link StageFailure} if the objects of an operator are about to fill the heap. */
@@ -380,7 +373,7 @@ public final class OperatorChain {
 
   private long getEarliestInputMillis(String stageName) {
     long earliest = Long.MAX_VALUE;
-    for (String upstreamName : getUpstreamNames(stageName)) {
+    for (String upstreamName : dependencies.getUpstreamNames(stageName)) {
       earliest = Math.min(earliest, getEarliestDeadline(upstreamName));
     }
     return earliest;
@@ -398,24 +391,8 @@ public final class OperatorChain {
         : runner.getTimers().findEarliestDeadline(invocation.sliceTimeMillis);
   }
 
-  /** Must be called in topological order. */
-  private void addUpstreamNames(String stageName) {
-    for (Channel channel : chain.fusedChannels()) {
-      if (channel.toStage().equals(stageName)) {
-        getUpstreamNames(stageName).add(channel.fromStage());
-        getUpstreamNames(stageName).addAll(getUpstreamNames(channel.fromStage()));
-      }
-    }
-  }
-
-  private Set<String> getUpstreamNames(String stageName) {
-    return upstreamNamesByStage.computeIfAbsent(stageName, name -> new HashSet<>());
-  }
-
   private boolean mayRunCallbacks(String stageName) {
-    return !pausedStageNames.contains(stageName)
-        && hasOutputCapacity(stageName)
-        && !invocation.store.getLog().isBacklogged();
+    return dependencies.mayRunCallbacks(stageName) && !invocation.store.getLog().isBacklogged();
   }
 
   /** Gives every stage a turn, which ends after a number of callbacks or a time. */
@@ -447,28 +424,11 @@ public final class OperatorChain {
     return earliest;
   }
 
-  private boolean hasOutputCapacity(String stageName) {
-    return hasCapacity(getReachableOutputs(stageName));
-  }
-
-  private static boolean hasCapacity(Set<Bounded> outputs) {
-    for (Bounded output : outputs) {
-      if (!output.hasCapacity()) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   /** Returns what a record for a stage can fill, which includes that stage's own calls. */
   private Set<Bounded> listInputLimits(String stageName) {
-    Set<Bounded> limits = new LinkedHashSet<>(getReachableOutputs(stageName));
+    Set<Bounded> limits = new LinkedHashSet<>(dependencies.getReachableOutputs(stageName));
     Optional.ofNullable(callsByStage.get(stageName)).ifPresent(limits::add);
     return limits;
-  }
-
-  private Set<Bounded> getReachableOutputs(String stageName) {
-    return reachableOutputsByStage.computeIfAbsent(stageName, name -> new LinkedHashSet<>());
   }
 
   /** A repartitioning may import the state of a task that had other stages too. */
@@ -495,7 +455,9 @@ public final class OperatorChain {
       sourceInputs.put(
           name, createSourceInput(stage, Codecs.normalize(code.outputCodecs().get(0)), outputs));
     } else if (stage.kind() == StageKind.SINK) {
-      getReachableOutputs(name).add(sinkOutputs.computeIfAbsent(name, environment::getSinkOutput));
+      dependencies
+          .getReachableOutputs(name)
+          .add(sinkOutputs.computeIfAbsent(name, environment::getSinkOutput));
     } else {
       StageRunner runner = new StageRunner(stage, code, invocation, environment, outputs);
       if (runner.getOperator() instanceof DeduplicateOperator<?> operator
@@ -526,7 +488,12 @@ public final class OperatorChain {
   private ChainInput createInput(String stageName, Codec<Object> codec, Emitter<Object> target) {
     Set<Bounded> limits = listInputLimits(stageName);
     return new ChainInput(
-        stageName, invocation, environment, codec, target, () -> hasCapacity(limits));
+        stageName,
+        invocation,
+        environment,
+        codec,
+        target,
+        () -> StageDependencies.hasCapacity(limits));
   }
 
   /** Returns an emitter that reaches every consumer of one output. */
@@ -537,7 +504,7 @@ public final class OperatorChain {
     for (Channel channel : chain.fusedChannels()) {
       if (isConsumer.test(channel)) {
         consumers.add(createFusedReceiver(channel));
-        getReachableOutputs(stageName).addAll(listInputLimits(channel.toStage()));
+        dependencies.getReachableOutputs(stageName).addAll(listInputLimits(channel.toStage()));
       }
     }
     for (ChannelPlan outbound : chain.outboundChannels()) {
@@ -557,7 +524,7 @@ public final class OperatorChain {
                     ? createOriginGetter(outbound.channel())
                     : null,
                 createRegroupingTest(outbound)));
-        getReachableOutputs(stageName).add(output);
+        dependencies.getReachableOutputs(stageName).add(output);
       }
     }
     return consumers.stream().reduce(CheckedEmitter.Pair::new).orElse(record -> {});
