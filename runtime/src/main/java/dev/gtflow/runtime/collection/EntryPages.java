@@ -11,6 +11,12 @@ final class EntryPages {
 
   private static final EntryPage[] NO_PAGES = {};
 
+  /** This object and the header of its array. */
+  private static final int OVERHEAD_BYTES = 96;
+
+  /** Shared by the collections without pages. Only {@link #putEntry} would change it. */
+  static final EntryPages EMPTY = new EntryPages();
+
   /** An entry whose texts are views, which are valid until the next change. */
   record View(int flags, Text subkey, Text value) {
     boolean isRemoved() {
@@ -34,7 +40,16 @@ final class EntryPages {
   private long maxUnloggedPosition = Long.MIN_VALUE;
 
   long getHeapBytes() {
-    return heapBytes;
+    return pageCount == 0 ? 0 : OVERHEAD_BYTES + heapBytes;
+  }
+
+  boolean isEmpty() {
+    return pageCount == 0;
+  }
+
+  /** Returns whether all entries are below {@code position}. */
+  boolean endsBefore(long position) {
+    return pageCount == 0 || maxPosition < position;
   }
 
   long getPresentCount() {
@@ -173,6 +188,9 @@ final class EntryPages {
 
   /** Passes all entries in order, or at least the unlogged ones, to {@code editor}. */
   void editEntries(boolean includesLogged, EntryPage.Editor editor) {
+    if (pageCount == 0 || (!includesLogged && minUnloggedPosition > maxUnloggedPosition)) {
+      return;
+    }
     long last = includesLogged ? Long.MAX_VALUE : maxUnloggedPosition;
     int startIndex = includesLogged ? 0 : findFirstPage(minUnloggedPosition);
     int index = startIndex;

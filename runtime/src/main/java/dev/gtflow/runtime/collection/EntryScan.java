@@ -46,7 +46,7 @@ public final class EntryScan {
   public @Nullable Entry readNext() {
     while (true) {
       Entry storedEntry = peekStoredEntry();
-      EntryPages.View cached = collection.pages.findCeiling(nextSubkey);
+      EntryPages.View cached = collection.findCeiling(nextSubkey);
       if (cached == null
           || Subkeys.getPosition(cached.subkey()) > lastPosition
           || (storedEntry != null && storedEntry.subkey.compareTo(cached.subkey()) < 0)) {

@@ -16,47 +16,33 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One key's ordered map, large map or long list. Memory holds the changes since the last flush, and
- * the bounds of the stored positions. It also holds other entries while memory is plentiful.
+ * the bounds of the stored positions. It also holds other entries until they are evicted. An entry
+ * in the {@link EntryPages} is newer than one of the same subkey in the {@link AppendedEntries}.
  *
  * <pre>
- * update = unlogged ranges, unflushed ranges, stored bounds, size, head index, entry*, 0
+ * update = unlogged ranges, unflushed ranges, flags, stored bounds?, size, head index,
+ *          appended entries?, entry*, 0
  * entry  = length of the value + 2 or 1 for a removal, subkey, value
  * </pre>
  */
 public final class LargeCollection {
   /** The length of the chain of references from this object to its entries. */
-  public static final int PREFETCH_DEPTH = 5;
+  private static final int MAX_PREFETCH_DEPTH = 5;
 
-  /** This object, its {@link EntryPages}, and the headers of their arrays. */
-  private static final int OVERHEAD_BYTES = 192;
+  private static final int APPENDED_PREFETCH_DEPTH = 3;
+
+  private static final int OBJECT_BYTES = 88;
+
+  // The flags of an update.
+  private static final int HAS_STORED_BOUNDS = 1;
+  private static final int HAS_APPENDED_ENTRIES = 2;
+
+  /** Pages take more memory, so flushed entries above this size are dropped instead of moved. */
+  private static final int MAX_MOVED_BYTES = 64 << 10;
 
   private static final int MIN_READ_AHEAD_BYTES = 1 << 10;
   private static final int READ_AHEAD_GROWTH_FACTOR = 4;
   private static final Text NO_VALUE = Text.of("");
-
-  /** Puts range deletions between the entries, as {@link StoredEntries.Writer} demands. */
-  private static final class OrderedWriter {
-    private final StoredEntries.Writer writer;
-    private final long[] ranges;
-    private int nextIndex;
-
-    OrderedWriter(StoredEntries.Writer writer, long[] ranges) {
-      this.writer = writer;
-      this.ranges = ranges;
-    }
-
-    void writeEntry(Text subkey, @Nullable Text value) {
-      writeRanges(Subkeys.getPosition(subkey));
-      writer.writeEntry(subkey, value);
-    }
-
-    /** Writes the ranges that start at or below {@code position}. */
-    void writeRanges(long position) {
-      for (; nextIndex < ranges.length && ranges[nextIndex] <= position; nextIndex += 2) {
-        writer.deleteRange(ranges[nextIndex], ranges[nextIndex + 1]);
-      }
-    }
-  }
 
   /** The entry count of a list, or a bound on that of a map. An ordered map's is 0. */
   public long size;
@@ -64,14 +50,18 @@ public final class LargeCollection {
   /** The index of a list's first element, or by how much a map's size may be too high. */
   public long headIndex;
 
-  final EntryPages pages = new EntryPages();
+  private EntryPages pages = EntryPages.EMPTY;
+  private @Nullable AppendedEntries appended;
+
+  /** Until the next flush, after a change that {@link #appended} could not take. */
+  private boolean usesOnlyPages;
 
   /** No stored entry that is still valid lies outside these positions. */
   private long minStoredPosition = Long.MAX_VALUE;
 
   private long maxStoredPosition = Long.MIN_VALUE;
 
-  /** Whether {@link #pages} have every stored entry. */
+  /** Whether memory has every stored entry. */
   private boolean mirrorsStoredEntries = true;
 
   private boolean hasTriedLoading;
@@ -82,12 +72,17 @@ public final class LargeCollection {
   /** The range deletions that affect stored entries, and that no run holds. */
   private long[] unflushedRanges = PositionRanges.NONE;
 
+  /** Each of the two sets also has all positions below its end here, which expiry advances. */
+  private long unloggedPrefixEnd = Long.MIN_VALUE;
+
+  private long unflushedPrefixEnd = Long.MIN_VALUE;
+
   /** Copies of stored entries. A list reuses an index only after all of those are deleted. */
   private @Nullable EntryPages readAhead;
 
   public long getHeapBytes() {
-    return OVERHEAD_BYTES
-        + pages.getHeapBytes()
+    return OBJECT_BYTES
+        + getEntryBytes()
         + (long) Long.BYTES * unflushedRanges.length
         + (readAhead == null ? 0 : readAhead.getHeapBytes());
   }
@@ -97,14 +92,27 @@ public final class LargeCollection {
    * caller takes each step for many collections, so that their cache misses overlap.
    */
   public long prefetch(int depth) {
-    return depth == 0
-        ? size + maxStoredPosition
-        : pages.prefetch(depth - 1) + unloggedRanges.length + unflushedRanges.length;
+    if (depth == 0) {
+      return size + unflushedPrefixEnd + unflushedRanges.length;
+    }
+    return appended == null
+        ? pages.prefetch(depth - 1)
+        : appended.prefetch(depth - 1) + pages.prefetch(0);
+  }
+
+  /** Returns how many depths {@link #prefetch} needs. */
+  public int getPrefetchDepth() {
+    return appended == null && !pages.isEmpty() ? MAX_PREFETCH_DEPTH : APPENDED_PREFETCH_DEPTH;
   }
 
   /** Returns false if the collection is certainly empty. It reads nothing. */
   public boolean mayHaveEntries() {
-    return pages.getPresentCount() > 0 || hasStoredEntries();
+    return hasEntryInMemory() || hasStoredEntries();
+  }
+
+  /** Returns whether an entry is known to exist without a read. */
+  public boolean hasEntryInMemory() {
+    return appended != null || pages.getPresentCount() > 0;
   }
 
   public boolean hasStoredPositionBelow(long position) {
@@ -113,19 +121,19 @@ public final class LargeCollection {
 
   /** Returns whether runs hold any entries, valid or deleted. */
   public boolean usesRuns() {
-    return hasStoredEntries() || unflushedRanges.length > 0;
+    return hasStoredEntries() || unflushedRanges.length > 0 || unflushedPrefixEnd > Long.MIN_VALUE;
   }
 
   /** Returns whether {@link #findValue} would have to read. */
   public boolean needsRead(Text subkey) {
     long position = Subkeys.getPosition(subkey);
-    return !isComplete() && mayBeStored(position) && pages.findEntry(subkey, position) == null;
+    return !isComplete() && mayBeStored(position) && findEntry(subkey, position) == null;
   }
 
   /** Returns a view that is valid until the next change. What it reads stays in memory. */
   public @Nullable Text findValue(Text subkey, StoredEntries stored) {
     long position = Subkeys.getPosition(subkey);
-    EntryPages.View entry = pages.findEntry(subkey, position);
+    EntryPages.View entry = findEntry(subkey, position);
     if (entry != null) {
       return entry.isRemoved() ? null : entry.value();
     }
@@ -150,7 +158,7 @@ public final class LargeCollection {
         maxStoredPosition,
         (subkey, value) -> {
           long position = Subkeys.getPosition(subkey);
-          if (mayBeStored(position) && pages.findEntry(subkey, position) == null) {
+          if (mayBeStored(position) && findEntry(subkey, position) == null) {
             putEntry(0, subkey, position, value);
           }
           mirrorsStoredEntries = pages.getHeapBytes() <= limitBytes;
@@ -192,12 +200,23 @@ public final class LargeCollection {
   /** Sets an entry, or removes it if {@code value} is null. It reads nothing. */
   public void putEntry(Text subkey, @Nullable Text value, @Nullable Consumer<Runnable> undoLog) {
     long position = Subkeys.getPosition(subkey);
+    if (undoLog != null || (value == null && mayBeAppended(position, position))) {
+      moveAppendedEntries();
+    }
     if (undoLog != null) {
       undoLog.accept(createEntryUndoAction(EntryScan.copyText(subkey), position));
     }
     putEntry(UNLOGGED | UNFLUSHED, subkey, position, value);
     if (value == null) {
       removeAllIfEmpty(undoLog);
+    }
+  }
+
+  /** Sets an entry outside a transaction, and is fastest if it is above all others. */
+  public void appendEntry(Text subkey, Text value) {
+    long position = Subkeys.getPosition(subkey);
+    if (!tryAppend(subkey, position, value)) {
+      putEntry(UNLOGGED | UNFLUSHED, subkey, position, value);
     }
   }
 
@@ -210,22 +229,33 @@ public final class LargeCollection {
   public void removeRange(long first, long last, @Nullable Consumer<Runnable> undoLog) {
     List<EntryPage> droppedPages = null;
     if (undoLog != null) {
+      moveAppendedEntries();
       droppedPages = new ArrayList<>();
-      undoLog.accept(pages.createUndoAction(droppedPages));
+      undoLog.accept(getWritablePages().createUndoAction(droppedPages));
       undoLog.accept(createRangeUndoAction());
     }
-    unloggedRanges = PositionRanges.addRange(unloggedRanges, first, last);
+    if (isPrefix(first, last)) {
+      unloggedPrefixEnd = Math.max(unloggedPrefixEnd, last + 1);
+    } else {
+      unloggedRanges = PositionRanges.addRange(unloggedRanges, first, last);
+    }
     applyRangeDeletion(first, last, droppedPages);
     removeAllIfEmpty(undoLog);
   }
 
   /** Writes the unlogged changes or, if {@code isFull}, all that runs lack. */
   public void writeUpdate(boolean isFull, Encoder encoder) {
-    PositionRanges.writeRanges(unloggedRanges, encoder);
+    PositionRanges.writeRanges(
+        PositionRanges.addPrefix(unloggedRanges, unloggedPrefixEnd), encoder);
     unloggedRanges = PositionRanges.NONE;
-    PositionRanges.writeRanges(isFull ? unflushedRanges : PositionRanges.NONE, encoder);
+    unloggedPrefixEnd = Long.MIN_VALUE;
+    PositionRanges.writeRanges(isFull ? listUnflushedRanges() : PositionRanges.NONE, encoder);
+    AppendedEntries written = appended != null && appended.hasUpdate(isFull) ? appended : null;
     // Within one flush interval, a replay derives the bounds from the range deletions.
-    writeHeader(isFull, encoder);
+    writeHeader(isFull, written == null ? 0 : HAS_APPENDED_ENTRIES, encoder);
+    if (written != null) {
+      written.writeUpdate(isFull, encoder);
+    }
     int writtenFlag = isFull ? UNFLUSHED : UNLOGGED;
     pages.editEntries(
         isFull,
@@ -239,6 +269,7 @@ public final class LargeCollection {
           return isRemoved && !mayBeStored(Subkeys.getPosition(subkey)) ? DROP : flags & ~UNLOGGED;
         });
     encoder.writeUnsigned(0);
+    releaseEmptyPages();
   }
 
   /** Applies an update. Bounds only widen, since the flush that narrowed them may be lost. */
@@ -249,9 +280,10 @@ public final class LargeCollection {
     }
     ranges = PositionRanges.readRanges(decoder);
     for (int index = 0; index < ranges.length; index += 2) {
-      unflushedRanges = PositionRanges.addRange(unflushedRanges, ranges[index], ranges[index + 1]);
+      addUnflushedRange(ranges[index], ranges[index + 1]);
     }
-    if (decoder.readBoolean()) {
+    long flags = decoder.readUnsigned();
+    if ((flags & HAS_STORED_BOUNDS) != 0) {
       long minPosition = decoder.readLong();
       widenStoredBounds(minPosition);
       widenStoredBounds(minPosition + decoder.readUnsigned());
@@ -259,9 +291,18 @@ public final class LargeCollection {
     }
     size = decoder.readUnsigned();
     headIndex = decoder.readUnsigned();
+    if ((flags & HAS_APPENDED_ENTRIES) != 0) {
+      AppendedEntries.readUpdate(decoder, this::replayAppendedEntry);
+      if (appended != null) {
+        appended.markLogged();
+      }
+    }
     for (long tag = decoder.readUnsigned(); tag != 0; tag = decoder.readUnsigned()) {
       Text subkey = Codecs.TEXT.read(decoder);
       long position = Subkeys.getPosition(subkey);
+      if (tag == 1 && mayBeAppended(position, position)) {
+        moveAppendedEntries();
+      }
       if (tag > 1 || mayBeStored(position)) {
         putEntry(UNFLUSHED, subkey, position, tag > 1 ? decoder.readRaw((int) tag - 2) : null);
       } else {
@@ -272,26 +313,31 @@ public final class LargeCollection {
 
   /** Returns whether a flush needs {@link #flushEntries}, or a full update can hold everything. */
   public boolean needsOwnEntries(int maxInlineBytes) {
-    return usesRuns() || pages.getHeapBytes() > maxInlineBytes;
+    return usesRuns() || getEntryBytes() > maxInlineBytes;
   }
 
   /** Writes the full update that holds after {@link #flushEntries}, which must follow. */
   public void writeFlushedUpdate(Encoder encoder) {
-    if (pages.getPresentCount() > 0) {
+    if (hasEntryInMemory()) {
       mirrorsStoredEntries = isComplete();
+    }
+    if (pages.getPresentCount() > 0) {
       widenStoredBounds(pages.getFirstPosition());
       widenStoredBounds(pages.findLastPosition());
     }
+    if (appended != null) {
+      widenStoredBounds(appended.getMinPosition());
+      widenStoredBounds(appended.getLastPosition());
+    }
     PositionRanges.writeRanges(PositionRanges.NONE, encoder);
     PositionRanges.writeRanges(PositionRanges.NONE, encoder);
-    writeHeader(/* includesBounds= */ true, encoder);
+    writeHeader(/* includesBounds= */ true, 0, encoder);
     encoder.writeUnsigned(0);
   }
 
   /** Writes all that runs lack, which must be readable before the next read. */
-  public void flushEntries(StoredEntries.Writer writer, boolean keepsEntries) {
-    OrderedWriter ordered = new OrderedWriter(writer, unflushedRanges);
-    mirrorsStoredEntries &= keepsEntries;
+  public void flushEntries(StoredEntries.Writer writer) {
+    FlushWriter ordered = new FlushWriter(writer, listUnflushedRanges(), appended);
     pages.editEntries(
         /* includesLogged= */ true,
         (flags, subkey, value) -> {
@@ -299,20 +345,50 @@ public final class LargeCollection {
           if ((flags & UNFLUSHED) != 0) {
             ordered.writeEntry(subkey, isRemoved ? null : value);
           }
-          return keepsEntries && !isRemoved ? 0 : DROP;
+          return isRemoved ? DROP : 0;
         });
-    ordered.writeRanges(Long.MAX_VALUE);
+    ordered.finish();
+    if (appended != null) {
+      appended.markFlushed();
+    }
+    releaseEmptyPages();
+    usesOnlyPages = false;
     unloggedRanges = PositionRanges.NONE;
     unflushedRanges = PositionRanges.NONE;
+    unloggedPrefixEnd = Long.MIN_VALUE;
+    unflushedPrefixEnd = Long.MIN_VALUE;
   }
 
-  /** Frees the entries that runs hold. Memory must have no others. */
+  /** Frees the entries that runs hold. All changes must be logged. */
   public void evictEntries() {
-    if (hasStoredEntries()) {
-      pages.dropRange(Long.MIN_VALUE, Long.MAX_VALUE, null);
-      mirrorsStoredEntries = false;
-      readAhead = null;
+    if (!hasStoredEntries()) {
+      return;
     }
+    if (appended != null && !appended.isFlushed()) {
+      appended.tryDropFlushedBlocks();
+    } else {
+      appended = null;
+    }
+    pages.editEntries(
+        /* includesLogged= */ true,
+        (flags, subkey, value) -> {
+          long position = Subkeys.getPosition(subkey);
+          // A flushed entry may still hide an appended one.
+          return (flags & UNFLUSHED) != 0 || mayBeAppended(position, position) ? flags : DROP;
+        });
+    releaseEmptyPages();
+    mirrorsStoredEntries = false;
+    readAhead = null;
+  }
+
+  /** Returns the first entry in memory at or above {@code subkey}. */
+  EntryPages.@Nullable View findCeiling(Text subkey) {
+    EntryPages.View entry = pages.findCeiling(subkey);
+    EntryPages.View older =
+        appended == null ? null : appended.findCeiling(subkey, Subkeys.getPosition(subkey));
+    return older == null || (entry != null && entry.subkey().compareTo(older.subkey()) <= 0)
+        ? entry
+        : older;
   }
 
   boolean isComplete() {
@@ -321,13 +397,14 @@ public final class LargeCollection {
 
   boolean mayBeStored(long position) {
     return position >= minStoredPosition
+        && position >= unflushedPrefixEnd
         && position <= maxStoredPosition
         && !PositionRanges.containsPosition(unflushedRanges, position);
   }
 
   /** Returns the first and last of the next positions that {@link #mayBeStored}, if any is. */
   long @Nullable [] findStoredInterval(long fromPosition) {
-    long first = Math.max(fromPosition, minStoredPosition);
+    long first = Math.max(fromPosition, Math.max(minStoredPosition, unflushedPrefixEnd));
     int index = PositionRanges.findRange(unflushedRanges, first);
     if (index < unflushedRanges.length && unflushedRanges[index] <= first) {
       if (unflushedRanges[index + 1] == Long.MAX_VALUE) {
@@ -340,8 +417,8 @@ public final class LargeCollection {
     return first > maxStoredPosition ? null : new long[] {first, Math.min(last, maxStoredPosition)};
   }
 
-  private void writeHeader(boolean includesBounds, Encoder encoder) {
-    encoder.writeBoolean(includesBounds && hasStoredEntries());
+  private void writeHeader(boolean includesBounds, int flags, Encoder encoder) {
+    encoder.writeUnsigned(flags | (includesBounds && hasStoredEntries() ? HAS_STORED_BOUNDS : 0));
     if (includesBounds && hasStoredEntries()) {
       encoder.writeLong(minStoredPosition);
       encoder.writeUnsigned(maxStoredPosition - minStoredPosition);
@@ -359,27 +436,124 @@ public final class LargeCollection {
     maxStoredPosition = Math.max(maxStoredPosition, position);
   }
 
+  private long getEntryBytes() {
+    return pages.getHeapBytes() + (appended == null ? 0 : appended.getHeapBytes());
+  }
+
+  private EntryPages getWritablePages() {
+    if (pages.equals(EntryPages.EMPTY)) {
+      pages = new EntryPages();
+    }
+    return pages;
+  }
+
+  /** No transaction may be open, since its undo actions refer to the pages. */
+  private void releaseEmptyPages() {
+    if (pages.isEmpty() && !pages.equals(EntryPages.EMPTY)) {
+      pages = EntryPages.EMPTY;
+    }
+  }
+
+  private EntryPages.@Nullable View findEntry(Text subkey, long position) {
+    EntryPages.View entry = pages.findEntry(subkey, position);
+    if (entry != null || appended == null || !mayBeAppended(position, position)) {
+      return entry;
+    }
+    entry = appended.findCeiling(subkey, position);
+    return entry != null && entry.subkey().equals(subkey) ? entry : null;
+  }
+
+  private boolean mayBeAppended(long first, long last) {
+    return appended != null
+        && last >= appended.getMinPosition()
+        && first <= appended.getLastPosition();
+  }
+
+  private boolean tryAppend(Text subkey, long position, Text value) {
+    if (usesOnlyPages || !AppendedEntries.canHold(subkey, value) || !pages.endsBefore(position)) {
+      return false;
+    }
+    if (appended == null) {
+      appended = new AppendedEntries(position);
+    } else if (!appended.endsBefore(subkey, position)) {
+      return false;
+    }
+    appended.addEntry(subkey, position, value);
+    return true;
+  }
+
+  private void replayAppendedEntry(int flags, Text subkey, long position, Text value) {
+    if (!tryAppend(subkey, position, value)) {
+      putEntry(flags, subkey, position, value);
+    }
+  }
+
+  /** Precedes a change that only the pages support. */
+  private void moveAppendedEntries() {
+    AppendedEntries moved = appended;
+    if (moved == null) {
+      return;
+    }
+    if (moved.getHeapBytes() > MAX_MOVED_BYTES && moved.tryDropFlushedBlocks()) {
+      mirrorsStoredEntries = false;
+    }
+    moved.visitEntries(
+        (flags, subkey, position, value) -> {
+          if (pages.findEntry(subkey, position) == null) {
+            putEntry(flags, subkey, position, value);
+          }
+        });
+    appended = null;
+    usesOnlyPages = true;
+  }
+
+  private static boolean isPrefix(long first, long last) {
+    return first == Long.MIN_VALUE && last < Long.MAX_VALUE;
+  }
+
+  private void addUnflushedRange(long first, long last) {
+    if (isPrefix(first, last)) {
+      unflushedPrefixEnd = Math.max(unflushedPrefixEnd, last + 1);
+    } else {
+      unflushedRanges = PositionRanges.addRange(unflushedRanges, first, last);
+    }
+  }
+
+  private long[] listUnflushedRanges() {
+    return PositionRanges.addPrefix(unflushedRanges, unflushedPrefixEnd);
+  }
+
   private void putEntry(int flags, Text subkey, long position, @Nullable Text value) {
-    pages.putEntry(
-        value == null ? flags | REMOVED : flags,
-        subkey,
-        position,
-        value == null ? NO_VALUE : value);
+    getWritablePages()
+        .putEntry(
+            value == null ? flags | REMOVED : flags,
+            subkey,
+            position,
+            value == null ? NO_VALUE : value);
   }
 
   /** Without stored bounds, an empty collection no longer keeps its key alive. */
   private void removeAllIfEmpty(@Nullable Consumer<Runnable> undoLog) {
-    if (mirrorsStoredEntries && hasStoredEntries() && pages.getPresentCount() == 0) {
+    if (mirrorsStoredEntries && hasStoredEntries() && !hasEntryInMemory()) {
       removeRange(Long.MIN_VALUE, Long.MAX_VALUE, undoLog);
     }
   }
 
   private void applyRangeDeletion(long first, long last, @Nullable List<EntryPage> droppedPages) {
+    if (appended != null && mayBeAppended(first, last)) {
+      if (first > appended.getMinPosition()) {
+        moveAppendedEntries();
+      } else if (last < appended.getLastPosition()) {
+        appended.removeBelow(last + 1);
+      } else {
+        appended = null;
+      }
+    }
     pages.dropRange(first, last, droppedPages);
     if (!hasStoredEntries() || last < minStoredPosition || first > maxStoredPosition) {
       return;
     }
-    unflushedRanges = PositionRanges.addRange(unflushedRanges, first, last);
+    addUnflushedRange(first, last);
     if (first <= minStoredPosition && last >= maxStoredPosition) {
       minStoredPosition = Long.MAX_VALUE;
       maxStoredPosition = Long.MIN_VALUE;
@@ -410,7 +584,11 @@ public final class LargeCollection {
     long maxPosition = maxStoredPosition;
     long[] unlogged = unloggedRanges.clone();
     long[] unflushed = unflushedRanges.clone();
+    long unloggedEnd = unloggedPrefixEnd;
+    long unflushedEnd = unflushedPrefixEnd;
     return () -> {
+      unloggedPrefixEnd = unloggedEnd;
+      unflushedPrefixEnd = unflushedEnd;
       minStoredPosition = minPosition;
       maxStoredPosition = maxPosition;
       unloggedRanges = unlogged;

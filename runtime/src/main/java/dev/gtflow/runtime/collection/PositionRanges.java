@@ -33,6 +33,16 @@ final class PositionRanges {
     return result;
   }
 
+  /** Like {@link #addRange}, for the positions below {@code end}. */
+  static long[] addPrefix(long[] ranges, long end) {
+    if (end == Long.MIN_VALUE) {
+      return ranges;
+    }
+    return ranges.length == 0
+        ? new long[] {Long.MIN_VALUE, end - 1}
+        : addRange(ranges, Long.MIN_VALUE, end - 1);
+  }
+
   /** Returns the index of the first range that ends at or above {@code position}, or the length. */
   static int findRange(long[] ranges, long position) {
     int low = 0;

@@ -7,6 +7,7 @@ import dev.gtflow.runtime.collection.EntryScan;
 import dev.gtflow.runtime.collection.LargeCollection;
 import dev.gtflow.runtime.collection.StoredEntries;
 import dev.gtflow.runtime.collection.Subkeys;
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
@@ -33,6 +34,14 @@ final class CollectionColumn extends UpdatedColumn {
   private final Consumer<Runnable> undoLog;
   private int changeCount;
   private int cellCount;
+
+  /** The slots whose collection may have entries in memory that runs hold too. */
+  private final BitSet cachingSlots = new BitSet();
+
+  /** The slots whose entries were read since {@link #evictEntries} has passed them. */
+  private final SlotSet readSlots = new SlotSet();
+
+  private int nextEvictedSlot;
 
   /** The stored entries of the selected key. */
   private final StoredEntries stored;
@@ -102,7 +111,7 @@ final class CollectionColumn extends UpdatedColumn {
 
   /** {@link #setBounds} must follow. */
   void putElement(long index, Text element) {
-    putEntry(createSubkey(index), element);
+    appendEntry(createSubkey(index), element);
   }
 
   /** Sets or removes an entry of a map. A put reads nothing, so it may count an entry twice. */
@@ -155,6 +164,7 @@ final class CollectionColumn extends UpdatedColumn {
   }
 
   EntryScan createScan(long firstPosition, long lastPosition) {
+    readSlots.add(store.currentSlot);
     LargeCollection cell = cells.get(store.currentSlot);
     return new EntryScan(
         cell == null ? new LargeCollection() : cell, stored, firstPosition, lastPosition);
@@ -167,6 +177,19 @@ final class CollectionColumn extends UpdatedColumn {
     cell.putEntry(subkey, value, findUndoLog());
     finishChange(cell, previousBytes);
     store.countChangedBytes(subkey.getLength() + (value == null ? 0 : value.getLength()));
+  }
+
+  /** Sets an entry that is probably above all others. */
+  void appendEntry(Text subkey, Text value) {
+    if (store.isInTransaction()) {
+      putEntry(subkey, value);
+      return;
+    }
+    LargeCollection cell = getOrCreateCell(store.currentSlot);
+    long previousBytes = cell.getHeapBytes();
+    cell.appendEntry(subkey, value);
+    finishChange(cell, previousBytes);
+    store.countChangedBytes(subkey.getLength() + value.getLength());
   }
 
   void removeRange(long firstPosition, long lastPosition) {
@@ -214,20 +237,37 @@ final class CollectionColumn extends UpdatedColumn {
     }
   }
 
-  void flushEntries(int slot, StoredEntries.Writer writer, boolean keepsEntries) {
+  void flushEntries(int slot, StoredEntries.Writer writer) {
     LargeCollection cell = getOrCreateCell(slot);
     long previousBytes = cell.getHeapBytes();
-    cell.flushEntries(writer, keepsEntries);
+    cell.flushEntries(writer);
+    cachingSlots.set(slot);
     finishUpdate(slot, cell, previousBytes);
   }
 
+  /**
+   * Frees entries that runs hold, until the store uses at most {@code targetBytes}. It visits each
+   * collection at most once, and spares those that were read since the previous visit.
+   */
   @Override
-  void evictEntries(int slot) {
-    LargeCollection cell = cells.get(slot);
-    if (cell != null) {
-      long previousBytes = cell.getHeapBytes();
-      cell.evictEntries();
-      finishUpdate(slot, cell, previousBytes);
+  void evictEntries(long targetBytes) {
+    for (int remaining = cachingSlots.cardinality();
+        remaining > 0 && store.getUsedBytes() > targetBytes;
+        remaining--) {
+      int slot = cachingSlots.nextSetBit(nextEvictedSlot);
+      slot = slot < 0 ? cachingSlots.nextSetBit(0) : slot;
+      nextEvictedSlot = slot + 1;
+      LargeCollection cell = cells.get(slot);
+      if (cell == null) {
+        cachingSlots.clear(slot);
+      } else if (readSlots.contains(slot)) {
+        readSlots.remove(slot);
+      } else if (!hasChanges(slot)) {
+        cachingSlots.clear(slot);
+        long previousBytes = cell.getHeapBytes();
+        cell.evictEntries();
+        store.account.addBytes(cell.getHeapBytes() - previousBytes);
+      }
     }
   }
 
@@ -242,10 +282,13 @@ final class CollectionColumn extends UpdatedColumn {
   @Override
   long prefetchChanges(int[] slots, int slotCount) {
     long bits = 0;
-    for (int depth = 0; depth < LargeCollection.PREFETCH_DEPTH; depth++) {
+    for (int depth = 0, endDepth = 2; depth < endDepth; depth++) {
       for (int index = 0; index < slotCount; index++) {
         LargeCollection cell = cells.get(slots[index]);
-        bits += cell == null ? 0 : cell.prefetch(depth);
+        if (cell != null) {
+          bits += cell.prefetch(depth);
+          endDepth = depth == 1 ? Math.max(endDepth, cell.getPrefetchDepth()) : endDepth;
+        }
       }
     }
     return bits;
@@ -333,7 +376,9 @@ final class CollectionColumn extends UpdatedColumn {
   /** What a read has loaded cannot be evicted before the next checkpoint. */
   private void finishRead(LargeCollection cell, long previousBytes) {
     long addedBytes = cell.getHeapBytes() - previousBytes;
+    readSlots.add(store.currentSlot);
     if (addedBytes != 0) {
+      cachingSlots.set(store.currentSlot);
       store.account.addBytes(addedBytes);
       store.countChangedBytes((int) Math.max(0, addedBytes));
     }

@@ -83,8 +83,12 @@ final class KeyEvictor {
     long startBytes = store.getUsedBytes();
     long targetBytes = startBytes - memory.getExcessBytes() - limitBytes / SLACK_DIVISOR;
     if (!isExhausted) {
-      evictKeys(targetBytes);
-      if (isUrgent || cache.getDirtySlots().isEmpty()) {
+      int sweepCount = isUrgent || cache.getDirtySlots().isEmpty() ? 2 : 1;
+      // A byte of a head saves far more reads than a byte of a large collection.
+      for (int sweep = 0; sweep < sweepCount; sweep++) {
+        columns.cellColumns.forEach(column -> column.evictEntries(targetBytes));
+      }
+      for (int sweep = 0; sweep < sweepCount; sweep++) {
         evictKeys(targetBytes);
       }
       isExhausted = store.getUsedBytes() > targetBytes;
@@ -144,9 +148,7 @@ final class KeyEvictor {
       }
       if (recentSlots.get(slot)) {
         recentSlots.clear(slot);
-      } else if (cache.isPinned(slot)) {
-        columns.cellColumns.forEach(column -> column.evictEntries(slot));
-      } else {
+      } else if (!cache.isPinned(slot)) {
         cache.evictKey(slot);
       }
     }

@@ -27,7 +27,7 @@ final class KeyFlusher {
   private final StoredKeys stored;
   private final RunWriter writer;
   private final int maxInlineBytes;
-  private final boolean keepsEntries;
+
   private final Encoder head = new Encoder();
 
   private final int[] prefetchedSlots = new int[PREFETCH_KEY_COUNT];
@@ -45,15 +45,13 @@ final class KeyFlusher {
    * Prepares a flush. All changes must have been written as a section.
    *
    * @param maxInlineBytes the size up to which a large collection stays in its key's head
-   * @param keepsEntries whether the flushed entries of large collections stay in memory
    */
-  KeyFlusher(
-      KeyCache cache, KeyTable table, ColumnSet columns, int maxInlineBytes, boolean keepsEntries) {
+  KeyFlusher(KeyCache cache, KeyTable table, ColumnSet columns, int maxInlineBytes) {
     this.cache = cache;
     this.table = table;
     this.columns = columns;
     this.maxInlineBytes = maxInlineBytes;
-    this.keepsEntries = keepsEntries;
+
     stored = cache.getStoredKeys();
     writer = stored.runs().startFlush();
     columnIds = columns.getNames().stream().mapToInt(stored.ids()::getId).toArray();
@@ -186,7 +184,7 @@ final class KeyFlusher {
     for (int index : collectionIndexes) {
       CollectionColumn column = (CollectionColumn) columns.getColumn(index);
       if (column.needsOwnEntries(slot, maxInlineBytes)) {
-        column.flushEntries(slot, StoredKeys.createWriter(writer, columnIds[index]), keepsEntries);
+        column.flushEntries(slot, StoredKeys.createWriter(writer, columnIds[index]));
       }
     }
   }

@@ -1,7 +1,11 @@
 package dev.gtflow.runtime.state;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Decoder;
+import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.codec.Words;
 import dev.gtflow.api.state.OrderedMapState;
 import dev.gtflow.runtime.collection.EntryScan;
 import dev.gtflow.runtime.collection.Subkeys;
@@ -15,11 +19,21 @@ final class OrderedMap<M, V> implements OrderedMapState<M, V> {
   private final CollectionColumn column;
   private final StateCodec<M> idCodec;
   private final StateCodec<V> valueCodec;
+
+  /**
+   * Such an id is stored without its leading zero bytes, instead of as a varint. Hashes then have
+   * one length of eight bytes, so merges copy their records in spans.
+   */
+  private final boolean hasIntegerIds;
+
+  private final Decoder idDecoder = new Decoder();
   private final byte[] subkeyBuffer = new byte[RETAINED_SUBKEY_BYTES];
 
   OrderedMap(CollectionColumn column, Codec<M> idCodec, Codec<V> valueCodec) {
     this.column = column;
     this.idCodec = new StateCodec<>(column.store, idCodec);
+    Schema.Kind idKind = idCodec.getSchema().kind();
+    hasIntegerIds = idKind == Schema.Kind.LONG || idKind == Schema.Kind.INT;
     this.valueCodec = new StateCodec<>(column.store, valueCodec);
   }
 
@@ -36,7 +50,7 @@ final class OrderedMap<M, V> implements OrderedMapState<M, V> {
 
   @Override
   public void put(long position, M id, V value) {
-    column.putEntry(createSubkey(position, idCodec.encode(id)), valueCodec.encode(value));
+    column.appendEntry(createSubkey(position, idCodec.encode(id)), valueCodec.encode(value));
   }
 
   @Override
@@ -78,11 +92,27 @@ final class OrderedMap<M, V> implements OrderedMapState<M, V> {
 
   private Entry<M, V> decodeEntry(EntryScan.Entry entry) {
     Text id = entry.subkey().slice(Long.BYTES, entry.subkey().getLength());
+    if (hasIntegerIds) {
+      long number = 0;
+      for (int index = 0; index < id.getLength(); index++) {
+        number = number << Byte.SIZE | Byte.toUnsignedInt(id.getArray()[id.getOffset() + index]);
+      }
+      Encoder encoder = new Encoder();
+      encoder.writeUnsigned(number);
+      id = Text.wrap(encoder.getArray(), 0, encoder.getLength());
+    }
     return new Entry<>(entry.getPosition(), idCodec.decode(id), valueCodec.decode(entry.value()));
   }
 
   /** Returns a view that is valid until the next call. */
   private Text createSubkey(long position, Text id) {
+    if (hasIntegerIds) {
+      long number = idDecoder.reset(id.getArray(), id.getOffset(), id.getLength()).readUnsigned();
+      int zeroCount = Long.numberOfLeadingZeros(number) / Byte.SIZE;
+      Subkeys.setPosition(subkeyBuffer, 0, position);
+      Words.setWord(subkeyBuffer, Long.BYTES, Long.reverseBytes(number << (Byte.SIZE * zeroCount)));
+      return Text.wrap(subkeyBuffer, 0, 2 * Long.BYTES - zeroCount);
+    }
     int length = Long.BYTES + id.getLength();
     byte[] subkey = length <= subkeyBuffer.length ? subkeyBuffer : new byte[length];
     Subkeys.setPosition(subkey, 0, position);

@@ -468,13 +468,7 @@ public final class StateLog implements CheckpointParticipant {
     }
     startRuns();
     RunWriter run =
-        new KeyFlusher(
-                cache,
-                store.getTable(),
-                columns,
-                context.settings().pageBytes(),
-                !memory.isScarce())
-            .writeRun();
+        new KeyFlusher(cache, store.getTable(), columns, context.settings().pageBytes()).writeRun();
     long previousBytes = getRuns().getStatistics().flushedBytes();
     lastFlushNumber = getRuns().addFlush(run);
     updateStatistics();

@@ -47,8 +47,8 @@ abstract class UpdatedColumn implements Column {
     return false;
   }
 
-  /** Frees what runs hold for a clean key that stays in memory. */
-  void evictEntries(int slot) {}
+  /** Frees copies of what runs hold, while the store uses more than {@code targetBytes}. */
+  void evictEntries(long targetBytes) {}
 
   /** Frees the memory of the slots from {@code slotLimit} on, which are all free. */
   void trimSlots(int slotLimit) {}

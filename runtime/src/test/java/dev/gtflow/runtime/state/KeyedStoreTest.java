@@ -337,6 +337,7 @@ class KeyedStoreTest {
       ids.removeBefore(time - 1000);
       assertThat(store.getLog().getRuns().getStatistics().lookupCount()).isEqualTo(lookupCount);
       if (time % 500 == 499) {
+        store.account.reportBytes();
         store.getLog().beginSnapshot();
         store.getLog().writeSection();
       }

@@ -259,7 +259,8 @@ final class StoreModel {
       }
       case 4, 5 -> changeList(states.list, expected.list);
       case 6, 7 -> changeMap(states.map, expected.map);
-      case 8, 9, 10 -> changeOrderedMap(states.orderedMap, expected.orderedMap);
+      case 8, 9 -> changeOrderedMap(states.orderedMap, expected.orderedMap);
+      case 10 -> slideWindow(states.orderedMap, expected.orderedMap);
       default -> {
         if (random.nextInt(4) == 0) {
           clearKey(states, expected);
@@ -330,6 +331,34 @@ final class StoreModel {
         expected.keySet().removeIf(each -> each >= position && each <= other);
         map.removeRange(position, other);
       }
+    }
+  }
+
+  /** Appends and expires entries, and changes and reads a few within the window. */
+  private void slideWindow(
+      OrderedMapState<String, String> map, TreeMap<Long, Map<String, String>> expected) {
+    if (expected.remove(Long.MAX_VALUE) != null) {
+      map.removeRange(Long.MAX_VALUE, Long.MAX_VALUE);
+    }
+    long end = expected.isEmpty() ? -300 : Math.max(-300, expected.lastKey());
+    int windowLength = 1 + random.nextInt(random.nextBoolean() ? 20 : 3000);
+    for (int remaining = drawOperationCount(); remaining > 0; remaining--) {
+      end += random.nextInt(8);
+      long position = random.nextInt(10) == 0 ? end - random.nextInt(100) : end;
+      String id = "i".repeat(random.nextInt(3));
+      assertThat(map.get(position, id))
+          .isEqualTo(expected.getOrDefault(position, Map.of()).get(id));
+      if (random.nextInt(100) == 0) {
+        expected.getOrDefault(position, new HashMap<>()).remove(id);
+        expected.values().removeIf(Map::isEmpty);
+        map.remove(position, id);
+      } else {
+        String text = random.nextInt(4) == 0 ? createText() : "v" + random.nextInt(10);
+        expected.computeIfAbsent(position, unused -> new HashMap<>()).put(id, text);
+        map.put(position, id, text);
+      }
+      expected.headMap(end - windowLength).clear();
+      map.removeBefore(end - windowLength);
     }
   }
 

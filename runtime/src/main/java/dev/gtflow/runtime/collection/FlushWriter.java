@@ -1,0 +1,67 @@
+package dev.gtflow.runtime.collection;
+
+import dev.gtflow.api.codec.Text;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts range deletions and appended entries between the entries of pages, in the order that {@link
+ * StoredEntries.Writer} demands.
+ */
+final class FlushWriter {
+  private final StoredEntries.Writer writer;
+  private final long[] ranges;
+  private int nextRangeIndex;
+
+  /** It is at the next appended entry, or null after the last. */
+  private AppendedEntries.@Nullable UnflushedScan scan;
+
+  FlushWriter(StoredEntries.Writer writer, long[] ranges, @Nullable AppendedEntries appended) {
+    this.writer = writer;
+    this.ranges = ranges;
+    scan = appended == null ? null : appended.scanUnflushedEntries();
+    advanceScan();
+  }
+
+  /** Writes an entry of the pages, which replaces an appended one of the same subkey. */
+  void writeEntry(Text subkey, @Nullable Text value) {
+    long position = Subkeys.getPosition(subkey);
+    for (; scan != null; advanceScan()) {
+      BlockCursor cursor = scan.cursor;
+      int order = cursor.getPosition() < position ? -1 : cursor.getSubkey().compareTo(subkey);
+      if (order > 0) {
+        break;
+      } else if (order < 0) {
+        writeAppendedEntry(cursor);
+      }
+    }
+    writeRanges(position);
+    writer.writeEntry(subkey, value);
+  }
+
+  void finish() {
+    for (; scan != null; advanceScan()) {
+      writeAppendedEntry(scan.cursor);
+    }
+    writeRanges(Long.MAX_VALUE);
+  }
+
+  private void advanceScan() {
+    if (scan != null && !scan.next()) {
+      scan = null;
+    }
+  }
+
+  private void writeAppendedEntry(BlockCursor cursor) {
+    writeRanges(cursor.getPosition());
+    writer.writeEntry(cursor.getSubkey(), cursor.getValue());
+  }
+
+  /** Writes the ranges that start at or below {@code position}. */
+  private void writeRanges(long position) {
+    for (;
+        nextRangeIndex < ranges.length && ranges[nextRangeIndex] <= position;
+        nextRangeIndex += 2) {
+      writer.deleteRange(ranges[nextRangeIndex], ranges[nextRangeIndex + 1]);
+    }
+  }
+}
