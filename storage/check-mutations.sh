@@ -65,7 +65,7 @@ check_mutation member_deletes_its_shards ShardRetention \
   'findMemberIndex(segment).isEmpty()' 'true'
 
 check_mutation placeholder_is_dropped_early ShardIndex \
-  'removeEntriesBelow(log, marks.durableIndex());' 'removeEntriesBelow(log, Long.MAX_VALUE);'
+  'removeEntriesBelow(state, marks.durableIndex());' 'removeEntriesBelow(state, Long.MAX_VALUE);'
 
 # Random faults seldom wipe a sealed member while the superseded owner still appends to it, and
 # witnesses also expose a dropped last batch.

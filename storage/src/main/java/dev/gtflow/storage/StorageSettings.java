@@ -19,7 +19,7 @@ public record StorageSettings(
     long indexedShardCount,
     Duration repairDelay) {
 
-  // An index entry takes about 400 bytes, so a full index takes about a quarter of the heap.
+  // An index entry takes about 80 bytes, and several times that while its file is compacted.
   private static final int HEAP_BYTES_PER_SHARD = 1536;
 
   public static final StorageSettings DEFAULT =

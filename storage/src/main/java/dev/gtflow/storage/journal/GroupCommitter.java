@@ -220,7 +220,7 @@ final class GroupCommitter {
    */
   private void startWriteAfterDelay() {
     long delayNanos =
-        Math.min(collecting.maxDelayNanos, (index.getAllMarks().size() - 1) * DELAY_NANOS_PER_LOG);
+        Math.min(collecting.maxDelayNanos, (index.getLogCount() - 1) * DELAY_NANOS_PER_LOG);
     long remainingNanos = collecting.firstShardNanos + delayNanos - mainLoop.nowNanos();
     if (collecting.hasNewShards && collecting.byteCount < MAX_DELAYED_BYTES && remainingNanos > 0) {
       collecting.delayTimer = mainLoop.schedule(remainingNanos, this::startWrite);
@@ -282,7 +282,7 @@ final class GroupCommitter {
           Map.of(),
           unusedFileIds.isEmpty() ? Map.of() : unreadable.toBounds());
     }
-    Map<LogId, LogMarks> allMarks = new LinkedHashMap<>(index.getAllMarks());
+    Map<LogId, LogMarks> allMarks = index.copyAllMarks();
     allMarks.putAll(batch.marks);
     return new BatchMetadata(
         Optional.of(index.summarizeFiles()),

@@ -309,7 +309,7 @@ public final class Journal {
   public void writeShard(
       SegmentId segment, long entryIndex, Shard shard, LogMarks marks, Consumer<Boolean> callback) {
     committer.addMarks(segment.log(), marks);
-    if (!isStoredOrDeleted(segment, entryIndex)) {
+    if (!index.isStoredOrDeleted(segment, entryIndex)) {
       Bytes data = shard.data();
       committer.addShard(
           new ShardHeader(
@@ -322,7 +322,7 @@ public final class Journal {
           data,
           findRefusalCause().isEmpty());
     }
-    committer.awaitCommit(() -> callback.accept(isStoredOrDeleted(segment, entryIndex)));
+    committer.awaitCommit(() -> callback.accept(index.isStoredOrDeleted(segment, entryIndex)));
   }
 
   /** Starts to write the queued shards at most {@code delayNanos} after the first of them. */
@@ -345,7 +345,7 @@ public final class Journal {
       Shard shard,
       boolean mayUseReserve,
       Consumer<Boolean> callback) {
-    if (isStoredOrDeleted(segment, entryIndex)) {
+    if (index.isStoredOrDeleted(segment, entryIndex)) {
       callback.accept(true);
     } else {
       extentAppender.appendShard(segment, entryIndex, shard, mayUseReserve, callback);
@@ -539,11 +539,6 @@ public final class Journal {
 
   private IndexRange getNeededRange(SegmentId segment) {
     return publishedRanges.apply(segment).sliceFrom(index.getMarks(segment.log()).deleteIndex());
-  }
-
-  private boolean isStoredOrDeleted(SegmentId segment, long entryIndex) {
-    return index.findShard(segment, entryIndex) != null
-        || entryIndex < index.getMarks(segment.log()).deleteIndex();
   }
 
   private void startMaintenance() {

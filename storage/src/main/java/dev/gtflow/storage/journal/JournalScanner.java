@@ -27,7 +27,7 @@ final class JournalScanner {
   /** The surviving content, and a description of any damage. */
   record Result(ShardIndex index, Optional<StoredBatch> lastBatch, Optional<String> damage) {
     long getClusterId() {
-      return index.getAllMarks().isEmpty()
+      return index.copyAllMarks().isEmpty()
           ? 0
           : lastBatch.map(batch -> batch.header().clusterId()).orElse(0L);
     }

@@ -5,9 +5,7 @@ import dev.gtflow.protocol.cluster.SegmentId;
 import dev.gtflow.storage.journal.BatchMetadata.FileSummary;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,42 +24,30 @@ import org.jspecify.annotations.Nullable;
 
 /** The durable content of a journal: marks, live shards, and how much of each file is live. */
 final class ShardIndex {
-  private static final class FileUsage {
-    final long id;
-    final NavigableMap<Long, StoredShard> liveShards = new TreeMap<>();
-    long length;
-    int batchCount;
-    int addedShardCount;
-    long manifestBytes;
-    long liveBytes;
+  /** A log that has marks or live shards. */
+  private static final class LogState {
+    LogMarks marks = LogMarks.NONE;
 
-    FileUsage(long id) {
-      this.id = id;
-    }
+    /** Those that have live shards; mostly one. */
+    final List<SegmentShards> segments = new ArrayList<>(1);
 
-    // Every file needs a manifest, and a batch after its shards, so a copy of a file that has only
-    // those and live shards would be no smaller.
-    long getGarbageBytes() {
-      boolean isMinimal = batchCount <= 2 && liveShards.size() == addedShardCount;
-      return isMinimal ? 0 : length - manifestBytes - liveBytes;
+    @Nullable SegmentShards findSegment(SegmentId id) {
+      for (int index = segments.size() - 1; index >= 0; index--) {
+        SegmentShards segment = segments.get(index);
+        if (segment.id.epoch() == id.epoch() && segment.id.attempt() == id.attempt()) {
+          return segment;
+        }
+      }
+      return null;
     }
   }
 
-  /** A live shard. Empty shards share offsets, so a serial number is its key within its file. */
-  private record Entry(StoredShard shard, FileUsage file, long serialNumber) {}
-
-  private final Map<LogId, LogMarks> marksByLog = new LinkedHashMap<>();
-  private final NavigableMap<SegmentId, NavigableMap<Long, Entry>> segments = new TreeMap<>();
-
-  /** The same maps. Each shard takes three look-ups, which among hundreds of logs a tree slows. */
-  private final Map<SegmentId, NavigableMap<Long, Entry>> hashedSegments = new HashMap<>();
-
+  private final Map<LogId, LogState> logs = new LinkedHashMap<>();
   private final NavigableMap<Long, FileUsage> files = new TreeMap<>();
   private final UnreadableShards unreadableShards = new UnreadableShards();
   private final NavigableSet<Long> corruptFileIds = new TreeSet<>();
   private long position;
   private long shardCount;
-  private long nextSerialNumber;
 
   long getPosition() {
     return position;
@@ -72,11 +58,23 @@ final class ShardIndex {
   }
 
   LogMarks getMarks(LogId log) {
-    return marksByLog.getOrDefault(log, LogMarks.NONE);
+    LogState state = logs.get(log);
+    return state == null ? LogMarks.NONE : state.marks;
   }
 
-  Map<LogId, LogMarks> getAllMarks() {
-    return Collections.unmodifiableMap(marksByLog);
+  Map<LogId, LogMarks> copyAllMarks() {
+    Map<LogId, LogMarks> marksByLog = new LinkedHashMap<>();
+    logs.forEach(
+        (log, state) -> {
+          if (!state.marks.equals(LogMarks.NONE)) {
+            marksByLog.put(log, state.marks);
+          }
+        });
+    return marksByLog;
+  }
+
+  int getLogCount() {
+    return logs.size();
   }
 
   UnreadableShards getUnreadableShards() {
@@ -84,14 +82,26 @@ final class ShardIndex {
   }
 
   Set<SegmentId> listSegmentIds() {
-    Set<SegmentId> ids = new TreeSet<>(segments.keySet());
+    Set<SegmentId> ids = new TreeSet<>();
+    streamSegments().forEach(segment -> ids.add(segment.id));
     ids.addAll(unreadableShards.listSegments());
     return ids;
   }
 
   @Nullable StoredShard findShard(SegmentId segment, long index) {
-    Entry entry = getEntries(segment).get(index);
-    return entry == null ? null : entry.shard();
+    SegmentShards shards = findSegment(segment);
+    IndexedShard shard = shards == null ? null : shards.findShard(index);
+    return shard == null ? null : shard.toStoredShard();
+  }
+
+  /** Returns whether the shard is live, or below its log's delete index. */
+  boolean isStoredOrDeleted(SegmentId segment, long index) {
+    LogState state = logs.get(segment.log());
+    if (state == null) {
+      return false;
+    }
+    SegmentShards shards = state.findSegment(segment);
+    return index < state.marks.deleteIndex() || (shards != null && shards.hasShard(index));
   }
 
   boolean isLive(StoredShard shard) {
@@ -100,8 +110,10 @@ final class ShardIndex {
 
   /** Returns the segment's live shards within {@code range}, in index order. */
   Stream<StoredShard> streamShards(SegmentId segment, IndexRange range) {
-    return getEntries(segment).subMap(range.start(), range.end()).values().stream()
-        .map(Entry::shard);
+    SegmentShards shards = findSegment(segment);
+    return shards == null
+        ? Stream.empty()
+        : shards.streamShards(range).map(IndexedShard::toStoredShard);
   }
 
   /** Returns the ascending indexes of the segment's live and unreadable shards. */
@@ -117,16 +129,8 @@ final class ShardIndex {
   /** Returns the {@link IndexRanges} of each segment's live shards. */
   Map<SegmentId, long[]> summarizeShards() {
     Map<SegmentId, long[]> bounds = new LinkedHashMap<>();
-    segments.forEach(
-        (segment, entries) -> {
-          IndexRanges indexes = new IndexRanges();
-          if (entries.lastKey() - entries.firstKey() < entries.size()) {
-            indexes.addRange(entries.firstKey(), entries.lastKey() + 1);
-          } else {
-            entries.keySet().forEach(indexes::addIndex);
-          }
-          bounds.put(segment, indexes.toBounds());
-        });
+    streamSegments()
+        .forEach(segment -> bounds.put(segment.id, segment.summarizeIndexes().toBounds()));
     return bounds;
   }
 
@@ -142,14 +146,15 @@ final class ShardIndex {
     for (StoredShard shard : batch.listShards()) {
       ShardHeader header = shard.header();
       file.addedShardCount++;
-      LogMarks marks = getMarks(header.segment().log());
+      LogState state = logs.computeIfAbsent(header.segment().log(), unused -> new LogState());
+      LogMarks marks = state.marks;
       if (header.index() < (header.isPlaceholder() ? marks.durableIndex() : marks.deleteIndex())) {
         continue;
       }
       if (header.isTombstone()) {
         unreadableShards.addShard(header.segment(), header.index());
       } else {
-        addEntry(new Entry(shard, file, nextSerialNumber++));
+        addShard(state, shard, file);
       }
     }
   }
@@ -157,18 +162,12 @@ final class ShardIndex {
   /** Forgets the segment's shards from {@code startIndex} up to {@code endIndex}. */
   void deleteShards(SegmentId segment, long startIndex, long endIndex) {
     unreadableShards.removeShards(segment, startIndex, endIndex);
-    removeEntries(segment, startIndex, endIndex);
-  }
-
-  private void removeEntries(SegmentId segment, long startIndex, long endIndex) {
-    NavigableMap<Long, Entry> entries = hashedSegments.get(segment);
-    if (entries != null) {
-      Collection<Entry> deleted = entries.subMap(startIndex, endIndex).values();
-      deleted.forEach(this::releaseEntry);
-      deleted.clear();
-      if (entries.isEmpty()) {
-        segments.remove(segment);
-        hashedSegments.remove(segment);
+    LogState state = logs.get(segment.log());
+    SegmentShards shards = state == null ? null : state.findSegment(segment);
+    if (state != null && shards != null) {
+      shards.removeShards(startIndex, endIndex, this::releaseShard);
+      if (shards.isEmpty()) {
+        state.segments.remove(shards);
       }
     }
   }
@@ -179,15 +178,16 @@ final class ShardIndex {
    */
   void deleteSupersededShards(SegmentId segment, int shardIndex) {
     List<ShardHeader> superseded =
-        getEntries(segment).values().stream()
-            .map(entry -> entry.shard().header())
+        streamShards(segment, IndexRange.ALL)
+            .map(StoredShard::header)
             .takeWhile(header -> header.shardIndex() != shardIndex)
             .toList();
     superseded.forEach(header -> deleteShards(segment, header.index(), header.index() + 1));
   }
 
   void deleteMarks(Predicate<LogId> isDeleted) {
-    marksByLog.keySet().removeIf(isDeleted);
+    logs.forEach((log, state) -> state.marks = isDeleted.test(log) ? LogMarks.NONE : state.marks);
+    logs.values().removeIf(state -> state.marks.equals(LogMarks.NONE) && state.segments.isEmpty());
   }
 
   boolean hasFile(long fileId) {
@@ -197,7 +197,7 @@ final class ShardIndex {
   /** Any other file is about to be released, and may already have been recycled. */
   boolean isFileInUse(long fileId) {
     FileUsage file = files.get(fileId);
-    return file != null && (!file.liveShards.isEmpty() || fileId == getLastFileId());
+    return file != null && (file.hasLiveShards() || fileId == getLastFileId());
   }
 
   long getLastFileId() {
@@ -219,7 +219,7 @@ final class ShardIndex {
   List<Long> listUnusedFileIds() {
     List<Long> fileIds = new ArrayList<>();
     for (FileUsage file : getCompleteFiles()) {
-      if (file.liveShards.isEmpty()) {
+      if (!file.hasLiveShards()) {
         fileIds.add(file.id);
       }
     }
@@ -247,13 +247,15 @@ final class ShardIndex {
   }
 
   void visitLiveBytes(ObjLongConsumer<LogId> visitor) {
-    segments.forEach(
-        (segment, entries) ->
-            visitor.accept(
-                segment.log(),
-                entries.values().stream()
-                    .mapToLong(entry -> estimateStoredBytes(entry.shard().header()))
-                    .sum()));
+    streamSegments()
+        .forEach(
+            segment ->
+                visitor.accept(
+                    segment.id.log(),
+                    segment
+                        .streamShards(IndexRange.ALL)
+                        .mapToLong(shard -> shard.storedBytes)
+                        .sum()));
   }
 
   long countBatchesOfCompleteFiles() {
@@ -265,14 +267,14 @@ final class ShardIndex {
   }
 
   long sumLiveBytes() {
-    return files.values().stream().mapToLong(file -> file.liveBytes).sum();
+    return files.values().stream().mapToLong(FileUsage::getLiveBytes).sum();
   }
 
   /** Returns the live shards of the complete files that are corrupt. */
   Stream<StoredShard> streamShardsOfCorruptFiles() {
     return getCompleteFiles().stream()
         .filter(file -> isFileCorrupt(file.id))
-        .flatMap(file -> file.liveShards.values().stream());
+        .flatMap(FileUsage::streamLiveShards);
   }
 
   /**
@@ -282,9 +284,10 @@ final class ShardIndex {
   Stream<StoredShard> streamShardsOfSparseFiles(int maxLiveRatio, long maxLiveBytes) {
     return getCompleteFiles().stream()
         .filter(
-            file -> file.liveBytes < Math.min(maxLiveBytes, maxLiveRatio * file.getGarbageBytes()))
-        .sorted(Comparator.comparingDouble(file -> (double) file.liveBytes / file.length))
-        .flatMap(file -> file.liveShards.values().stream());
+            file ->
+                file.getLiveBytes() < Math.min(maxLiveBytes, maxLiveRatio * file.getGarbageBytes()))
+        .sorted(Comparator.comparingDouble(file -> (double) file.getLiveBytes() / file.length))
+        .flatMap(FileUsage::streamLiveShards);
   }
 
   /**
@@ -296,7 +299,7 @@ final class ShardIndex {
     long liveBytes = 0;
     for (FileUsage file : getCompleteFiles()) {
       garbageBytes += file.getGarbageBytes();
-      liveBytes += file.liveBytes;
+      liveBytes += file.getLiveBytes();
     }
     return garbageBytes > Math.max(liveBytes, allowedBytes);
   }
@@ -304,12 +307,12 @@ final class ShardIndex {
   /** Returns the file's live shards; none if it was released. */
   List<StoredShard> listShardsOfFile(long fileId) {
     FileUsage file = files.get(fileId);
-    return file == null ? List.of() : List.copyOf(file.liveShards.values());
+    return file == null ? List.of() : file.streamLiveShards().toList();
   }
 
   Optional<ShardHeader> findOldestShard(Predicate<ShardHeader> filter) {
     return files.values().stream()
-        .flatMap(file -> file.liveShards.values().stream())
+        .flatMap(FileUsage::streamLiveShards)
         .map(StoredShard::header)
         .filter(filter)
         .findFirst();
@@ -336,48 +339,52 @@ final class ShardIndex {
     return files.headMap(getLastFileId()).values();
   }
 
-  private NavigableMap<Long, Entry> getEntries(SegmentId segment) {
-    return hashedSegments.getOrDefault(segment, Collections.emptyNavigableMap());
+  private Stream<SegmentShards> streamSegments() {
+    return logs.values().stream().flatMap(state -> state.segments.stream());
+  }
+
+  private @Nullable SegmentShards findSegment(SegmentId segment) {
+    LogState state = logs.get(segment.log());
+    return state == null ? null : state.findSegment(segment);
   }
 
   private void applyMarks(LogId log, LogMarks marks) {
-    LogMarks previous = getMarks(log);
-    marksByLog.put(log, previous.mergeWith(marks));
+    LogState state = logs.computeIfAbsent(log, unused -> new LogState());
+    LogMarks previous = state.marks;
+    state.marks = previous.mergeWith(marks);
     if (marks.deleteIndex() > previous.deleteIndex()) {
-      removeEntriesBelow(log, marks.deleteIndex());
+      removeEntriesBelow(state, marks.deleteIndex());
       unreadableShards.trimLog(log, marks.deleteIndex());
     }
     if (log.kind() == LogId.Kind.STATE && marks.durableIndex() > previous.durableIndex()) {
-      removeEntriesBelow(log, marks.durableIndex());
+      removeEntriesBelow(state, marks.durableIndex());
     }
   }
 
-  private void removeEntriesBelow(LogId log, long endIndex) {
-    SegmentId segment = segments.ceilingKey(new SegmentId(log, 0, 0));
-    for (; segment != null && segment.log().equals(log); segment = segments.higherKey(segment)) {
-      removeEntries(segment, 0, endIndex);
-    }
+  private void removeEntriesBelow(LogState state, long endIndex) {
+    state.segments.forEach(segment -> segment.removeShards(0, endIndex, this::releaseShard));
+    state.segments.removeIf(SegmentShards::isEmpty);
   }
 
-  private void addEntry(Entry entry) {
-    ShardHeader header = entry.shard().header();
-    entry.file().liveShards.put(entry.serialNumber(), entry.shard());
-    entry.file().liveBytes += estimateStoredBytes(header);
+  private void addShard(LogState state, StoredShard stored, FileUsage file) {
+    ShardHeader header = stored.header();
+    SegmentShards segment = state.findSegment(header.segment());
+    if (segment == null) {
+      segment = new SegmentShards(header.segment());
+      state.segments.add(segment);
+    }
+    IndexedShard shard = new IndexedShard(segment.id, stored, file);
+    file.addShard(shard);
     shardCount++;
     unreadableShards.removeShards(header.segment(), header.index(), header.index() + 1);
-    Entry previous =
-        hashedSegments
-            .computeIfAbsent(
-                header.segment(), id -> segments.computeIfAbsent(id, unused -> new TreeMap<>()))
-            .put(header.index(), entry);
+    IndexedShard previous = segment.putShard(shard);
     if (previous != null) {
-      releaseEntry(previous);
+      releaseShard(previous);
     }
   }
 
-  private void releaseEntry(Entry entry) {
-    entry.file().liveShards.remove(entry.serialNumber());
-    entry.file().liveBytes -= estimateStoredBytes(entry.shard().header());
+  private void releaseShard(IndexedShard shard) {
+    shard.file.removeShard(shard);
     shardCount--;
   }
 }

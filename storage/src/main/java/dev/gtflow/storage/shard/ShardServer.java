@@ -234,7 +234,10 @@ public final class ShardServer {
           append.marks(),
           isDurable ->
               sendResult(path, append, isDurable ? AppendStatus.DURABLE : AppendStatus.DISK_FULL));
-      journal.limitSyncDelay(syncDelayLimitNanos.applyAsLong(append.segment().log()));
+      // A large cluster's relay has already waited for the shards of other logs.
+      boolean isCombined = path.route() != Route.DIRECT && messenger.getRerouteNanos() > 0;
+      journal.limitSyncDelay(
+          isCombined ? 0 : syncDelayLimitNanos.applyAsLong(append.segment().log()));
     } else {
       sendResult(path, append, AppendStatus.OVERLOADED);
     }
