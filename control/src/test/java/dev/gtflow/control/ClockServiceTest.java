@@ -1,17 +1,23 @@
 package dev.gtflow.control;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.control.time.ClockService;
 import dev.gtflow.protocol.cluster.ClockReading;
 import dev.gtflow.protocol.cluster.ClockSteps;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobCatalog;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** No node may use a steady time that includes an outage, unless its metadata has that outage. */
 class ClockServiceTest {
@@ -58,6 +64,32 @@ class ClockServiceTest {
 
     isDelayed = false;
     cluster.awaitResult(laggingTime);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 2", "130, 62"})
+  void nodesWithSkewedClocksTickTogetherNearTheMedianClock(
+      long leaderSkewMillis, long maxErrorMillis) {
+    leader.getProcess().stepWallClock(Duration.ofMillis(leaderSkewMillis));
+    followers.get(0).getProcess().stepWallClock(Duration.ofMillis(-15));
+    followers.get(1).getProcess().stepWallClock(Duration.ofMillis(15));
+    List<LongSupplier> tickTimes = new ArrayList<>();
+    for (TestNode node : List.of(leader, followers.get(0), followers.get(1))) {
+      ClockService service = node.createClockService(node.getView(), getCatalog(node));
+      service.start();
+      tickTimes.add(
+          () ->
+              NANOSECONDS.toMillis(
+                  node.getProcess().getMainLoop().nowNanos()
+                      + service.getClock().getTickOffsetNanos()));
+    }
+
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+
+    var millis = tickTimes.stream().mapToLong(LongSupplier::getAsLong).summaryStatistics();
+    assertThat(millis.getMax() - millis.getMin()).isLessThanOrEqualTo(2);
+    assertThat(Math.abs(millis.getMax() - cluster.simulator.getWallClockMillis()))
+        .isLessThanOrEqualTo(maxErrorMillis);
   }
 
   private static CompletableFuture<Void> startClock(TestNode node) {

@@ -102,9 +102,12 @@ final class TestNode {
 
   /** Completes when this node has the cluster time. */
   CompletableFuture<Void> startClock(ClusterView view, JobCatalog catalog) {
+    return createClockService(view, catalog).start();
+  }
+
+  ClockService createClockService(ClusterView view, JobCatalog catalog) {
     return new ClockService(
-            getProcess(), requireNonNull(messenger), view, catalog, getControl()::findLeaderId)
-        .start();
+        getProcess(), requireNonNull(messenger), view, catalog, getControl()::findLeaderId);
   }
 
   SimulatedProcess getProcess() {

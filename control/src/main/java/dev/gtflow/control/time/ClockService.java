@@ -56,12 +56,14 @@ public final class ClockService {
    * Answers {@link ExchangeTime}.
    *
    * @param outageEndMillis the steady time after the last outage in the sender's metadata, or 0
+   * @param tickTimeNanos see {@link ClusterClock#getTickOffsetNanos}
    */
   record TimeResponse(
       Optional<ClockReading> reading,
       @Since(FormatLevel.V3) boolean isProvisional,
       @Since(FormatLevel.V3) long maxLagMillis,
-      @Since(FormatLevel.V3) long outageEndMillis) {}
+      @Since(FormatLevel.V3) long outageEndMillis,
+      @Since(FormatLevel.V4) long tickTimeNanos) {}
 
   /** One caller's offsets, relative to the local steady time. */
   private record Report(long receiveNanos, Map<String, Long> wallOffsetsMillis) {}
@@ -142,7 +144,8 @@ public final class ClockService {
         hasTime ? Optional.of(clock.getReading()) : Optional.empty(),
         clock.isProvisional(),
         clock.getMaxLagMillis(),
-        getOutageEndMillis());
+        getOutageEndMillis(),
+        loop.nowNanos() + clock.getTickOffsetNanos());
   }
 
   private long getOutageEndMillis() {
@@ -198,6 +201,7 @@ public final class ClockService {
   private void decideTime(MajorityRange range, List<Long> offsets) {
     if (timeKnown.isDone()) {
       authority.correctTime(range);
+      clock.followWallClocks(range);
     } else if (authority.establishTime(range, offsets)) {
       publishTime();
     }
@@ -217,6 +221,8 @@ public final class ClockService {
 
   private void adoptReading(ClockReading reading, TimeResponse response, long sendNanos) {
     long roundTripNanos = loop.nowNanos() - sendNanos;
+    long maxOffsetNanos = response.tickTimeNanos() - sendNanos;
+    clock.clampTickOffset(maxOffsetNanos - roundTripNanos, maxOffsetNanos);
     if (timeKnown.isDone()) {
       clock.followReading(reading, NANOSECONDS.toMillis(roundTripNanos));
       clock.setMaxLagMillis(response.maxLagMillis());

@@ -1,5 +1,6 @@
 package dev.gtflow.control.time;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.gtflow.protocol.cluster.ClockReading;
@@ -18,11 +19,13 @@ final class LocalClock implements ClusterClock {
 
   private volatile boolean isProvisional;
   private volatile long maxLagMillis;
+  private volatile long tickOffsetNanos;
 
   LocalClock(EventLoop loop, long wallClockMillis) {
     this.loop = loop;
     long originMillis = wallClockMillis - getMonotonicMillis();
     origin = new ClockReading(originMillis, originMillis);
+    tickOffsetNanos = MILLISECONDS.toNanos(wallClockMillis) - loop.nowNanos();
   }
 
   @Override
@@ -57,6 +60,27 @@ final class LocalClock implements ClusterClock {
   public long getOffsetMillis() {
     ClockReading current = origin;
     return current.timeMillis() - current.steadyMillis();
+  }
+
+  @Override
+  public long getTickOffsetNanos() {
+    return tickOffsetNanos;
+  }
+
+  /**
+   * Changes the ticks' time only as far as it lies outside the bounds. A slow exchange has wide
+   * bounds, and so never undoes a fast one.
+   */
+  void clampTickOffset(long minNanos, long maxNanos) {
+    tickOffsetNanos = Math.max(minNanos, Math.min(tickOffsetNanos, maxNanos));
+  }
+
+  /** Keeps the ticks' time near {@code range}, which is relative to the steady time. */
+  void followWallClocks(MajorityRange range) {
+    long steadyOriginMillis = origin.steadyMillis();
+    clampTickOffset(
+        MILLISECONDS.toNanos(steadyOriginMillis + range.lowMillis() - 2 * MAX_DRIFT_MILLIS),
+        MILLISECONDS.toNanos(steadyOriginMillis + range.highMillis() + 2 * MAX_DRIFT_MILLIS));
   }
 
   ClockReading getReading() {

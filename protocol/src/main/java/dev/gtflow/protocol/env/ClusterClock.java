@@ -23,6 +23,14 @@ public interface ClusterClock {
   }
 
   /**
+   * Returns what to add to {@link EventLoop#nowNanos} for a time on which all nodes agree within
+   * about a network delay, and which is near the servers' wall clocks. Ticks are aligned on it.
+   */
+  default long getTickOffsetNanos() {
+    return 0;
+  }
+
+  /**
    * Returns whether the time was chosen among clocks that disagreed, and no majority has confirmed
    * it since. It may then be that of one wrong clock.
    */

@@ -25,7 +25,6 @@ record Bundle(
     long sequence,
     long receipt,
     long receiptAgeMicros,
-    long wallClockMillis,
     boolean isReceiptUrgent,
     Bytes frames)
     implements Message {

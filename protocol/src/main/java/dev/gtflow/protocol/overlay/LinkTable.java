@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class LinkTable {
   private static final long MAX_RETAINED_BYTES = 16 << 20;
 
-  private final Environment environment;
   private final HopTimers timers;
   private final EventLoop loop;
   private final Network network;
@@ -45,7 +44,6 @@ final class LinkTable {
       ClusterView view,
       Consumer<Link> timeoutHandler,
       Metrics metrics) {
-    this.environment = environment;
     timers = new HopTimers(metrics);
     this.messenger = messenger;
     this.view = view;
@@ -102,10 +100,6 @@ final class LinkTable {
     return timers;
   }
 
-  void recordTransit(Bundle bundle) {
-    timers.recordTransitMillis(environment.getWallClockMillis() - bundle.wallClockMillis());
-  }
-
   long nowNanos() {
     return loop.nowNanos();
   }
@@ -154,7 +148,6 @@ final class LinkTable {
             sequence,
             receipt,
             NANOSECONDS.toMicros(receiptAgeNanos),
-            environment.getWallClockMillis(),
             isReceiptUrgent,
             frames));
   }

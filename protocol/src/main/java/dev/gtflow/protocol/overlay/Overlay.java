@@ -250,7 +250,6 @@ public final class Overlay implements FrameRouter {
         || cells.findRunningEntry(localStartId) == null) {
       return;
     }
-    links.recordTransit(bundle);
     Link link = links.getLink(neighbor);
     link.handleBundle(bundle);
     routeFrames(bundle.frames(), localStartId, 1, new Arrival(link, bundle.sequence()));

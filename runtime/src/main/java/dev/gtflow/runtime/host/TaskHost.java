@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +46,6 @@ public final class TaskHost {
   private final LocalTasks tasks;
   private final FrameDispatcher frameDispatcher;
   private final JobFlusher flusher;
-  private final long wallClockOffsetNanos;
   private final List<Cancellable> listeners = new ArrayList<>();
   private final Map<Long, LatencyBudget> budgetsByJob = new HashMap<>();
   private final StandbyTable standbys;
@@ -74,9 +72,6 @@ public final class TaskHost {
     evictor = new JobEvictor(services, codeLoader, tasks, standbys);
     frameDispatcher = new FrameDispatcher(services, tasks);
     flusher = new JobFlusher(services, tasks);
-    wallClockOffsetNanos =
-        TimeUnit.MILLISECONDS.toNanos(services.environment().getWallClockMillis())
-            - services.getMainLoop().nowNanos();
   }
 
   public void start() {
@@ -244,7 +239,7 @@ public final class TaskHost {
     TickSchedule ticks =
         new TickSchedule(
             intervalNanos,
-            wallClockOffsetNanos - schedule.phaseNanos(),
+            () -> services.clock().getTickOffsetNanos() - schedule.phaseNanos(),
             () ->
                 Math.max(
                     tasks.getIntervalLimitNanos(spec.id().jobId()),

@@ -3,16 +3,15 @@ package dev.gtflow.runtime.host;
 import java.util.function.LongSupplier;
 
 /**
- * The times at which a task may checkpoint: multiples of the interval on the wall clock. Tasks that
- * tick together share socket writes, fsyncs and their receivers' checkpoints. Clock skew between
- * nodes only reduces that saving.
+ * The times at which a task may checkpoint: multiples of the interval on a clock that all nodes
+ * share. Tasks that tick together share socket writes, fsyncs and their receivers' checkpoints.
+ * Skew between nodes only reduces that saving.
  *
- * @param wallClockOffsetNanos the wall clock minus the monotonic clock, when the node started, less
- *     the phase
+ * @param clockOffset returns that clock minus the monotonic one, less the phase, in nanoseconds
  * @param intervalLimit returns the length up to which the interval is doubled. The remaining ticks
  *     stay aligned.
  */
-record TickSchedule(long intervalNanos, long wallClockOffsetNanos, LongSupplier intervalLimit) {
+record TickSchedule(long intervalNanos, LongSupplier clockOffset, LongSupplier intervalLimit) {
   private static final int FIRST_TICK_DIVISOR = 8;
 
   long getExtendedIntervalNanos() {
@@ -26,7 +25,7 @@ record TickSchedule(long intervalNanos, long wallClockOffsetNanos, LongSupplier 
   long getDelayNanos(long nowNanos, long runningNanos) {
     long extendedNanos = getExtendedIntervalNanos();
     return Math.min(
-        extendedNanos - Math.floorMod(nowNanos + wallClockOffsetNanos, extendedNanos),
+        extendedNanos - Math.floorMod(nowNanos + clockOffset.getAsLong(), extendedNanos),
         Math.max(intervalNanos / FIRST_TICK_DIVISOR, runningNanos));
   }
 
@@ -36,7 +35,7 @@ record TickSchedule(long intervalNanos, long wallClockOffsetNanos, LongSupplier 
    */
   long getEarlyDelayNanos(LatencyBudget budget, long nowNanos, long lastTickNanos) {
     long windowNanos = extendPeriod(budget.windowNanos());
-    long elapsedNanos = Math.floorMod(nowNanos + wallClockOffsetNanos, windowNanos);
+    long elapsedNanos = Math.floorMod(nowNanos + clockOffset.getAsLong(), windowNanos);
     return lastTickNanos < nowNanos - elapsedNanos
         ? budget.getGatherNanos()
         : windowNanos - elapsedNanos;

@@ -105,7 +105,7 @@ class BlockedTasksTest {
   private List<Long> blockTask(int partition, long epoch, Duration duration) {
     TaskSpec spec =
         new TaskSpec(job.listTasks().get(partition), epoch, job, group, plan, TaskSettings.DEFAULT);
-    TickSchedule ticks = new TickSchedule(ofSeconds(1).toNanos(), 0, () -> 0);
+    TickSchedule ticks = new TickSchedule(ofSeconds(1).toNanos(), () -> 0, () -> 0);
     TaskHandle handle =
         new TaskHandle(
             spec,

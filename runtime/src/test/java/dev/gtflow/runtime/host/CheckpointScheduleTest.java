@@ -47,7 +47,7 @@ class CheckpointScheduleTest {
     TickSchedule ticks =
         new TickSchedule(
             MILLISECONDS.toNanos(250),
-            0,
+            () -> 0,
             () ->
                 CheckpointSchedule.computeIntervalLimitNanos(
                     stripeWidth, MILLISECONDS.toNanos(commitMillis)));

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class TickScheduleTest {
   @Test
   void anExtendedIntervalKeepsAlignedTicks() {
-    TickSchedule ticks = new TickSchedule(100, 0, () -> 799);
+    TickSchedule ticks = new TickSchedule(100, () -> 0, () -> 799);
 
     LongStream tickNanos =
         LongStream.iterate(1050, now -> now + ticks.getDelayNanos(now, Long.MAX_VALUE));
@@ -18,7 +18,7 @@ class TickScheduleTest {
 
   @Test
   void aRestoredTaskTicksAtDoublingDistancesUntilItIsAligned() {
-    TickSchedule ticks = new TickSchedule(800, 0, () -> 0);
+    TickSchedule ticks = new TickSchedule(800, () -> 0, () -> 0);
     long openNanos = 1650;
 
     LongStream tickNanos =
