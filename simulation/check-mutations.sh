@@ -6,7 +6,7 @@ set -euo pipefail
 
 seed_count=${2:-2000}
 thread_count=${3:-$(nproc)}
-source_directories=(client/src/main runtime/src/main server/src/main protocol/src/main storage/src/main)
+source_directories=(api/src/main client/src/main runtime/src/main server/src/main protocol/src/main storage/src/main)
 options=(--jobs CHANNEL_TYPES)
 # Compiles only the mutated class. A seed counts only if it passes without that class.
 run_seeds() {
@@ -119,6 +119,8 @@ check_mutation manifest_precedes_its_flush StateLog \
   'isManifestDue() || (flags != 0 && passFlushBytes == 0)' 'isManifestDue() || (flags != 0 && (lastFlushNumber = 0) == 0)'
 check_mutation restore_omits_timer_index TimerIndex \
   'hasEntries ? Long.MIN_VALUE : NONE' 'NONE'
+check_mutation deduplication_forgets_early HorizonDeduplicator \
+  'removeBefore(newMinMillis)' 'removeBefore(newMinMillis + 1)'
 check_mutation migration_keeps_row_order StateMigration \
   '.mapToObj(newIndexes::indexOf)' '.boxed()'
 check_mutation migration_omits_timers StateMigration \
@@ -140,6 +142,8 @@ check_mutation mark_overtakes_timers MarkTracker \
   'hasDueTimer ? getTimerOutputMillis(vertex) :' ''
 check_mutation mark_overtakes_interval_join MarkTracker \
   'stage.windows().map(WindowSpec::getOutputDelayMillis).orElse(0L)' '0'
+check_mutation expiry_ignores_later_put ExpiringMap \
+  'writeMillis > queuedMillis' 'false'
 check_mutation checkpoint_omits_marks SenderMarks \
   'writer.writeEntry(channelName, sender, marks[sender]);' ''
 check_mutation checkpoint_omits_broadcast_rows MarkTracker \

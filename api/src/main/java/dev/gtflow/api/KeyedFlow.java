@@ -2,11 +2,13 @@ package dev.gtflow.api;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.internal.async.CallSpec;
+import dev.gtflow.api.internal.eventtime.EventTimes;
 import dev.gtflow.api.internal.graph.ChannelType;
 import dev.gtflow.api.internal.graph.Delivery;
 import dev.gtflow.api.internal.graph.Ordering;
 import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.operator.DeduplicateOperator;
+import dev.gtflow.api.internal.operator.HorizonDeduplicator;
 import dev.gtflow.api.internal.operator.LookupJoinOperator;
 import dev.gtflow.api.internal.operator.ReduceOperator;
 import dev.gtflow.api.internal.operator.ReorderOperator;
@@ -21,6 +23,7 @@ import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.operator.Operator;
 import dev.gtflow.api.operator.Output;
 import dev.gtflow.api.operator.TwoInputOperator;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -121,6 +124,40 @@ public final class KeyedFlow<K, T, O extends Unordered, D extends AtLeastOnce>
                         increasingId));
     wireDropped.accept(outputs.get(dropped).unordered().atLeastOnce());
     return outputs.get(output).keyBy(key, keySelector);
+  }
+
+  /**
+   * Separates the records that a sender has transmitted again, in any order. A record is a
+   * duplicate if an earlier one of its key had the same time and identifier. The identifiers may
+   * exceed memory.
+   *
+   * @param timeMillis the record's own time, which a retransmission must keep
+   * @param horizon how far before its key's newest time a record can still be judged
+   */
+  public <I> Deduplicated<K, T, O, D> deduplicateWithin(
+      String name,
+      Duration horizon,
+      ToLongFunction<? super T> timeMillis,
+      Codec<I> idCodec,
+      Function<? super T, I> id) {
+    HorizonDeduplicator.Spec<T, I> spec =
+        new HorizonDeduplicator.Spec<>(
+            idCodec,
+            id,
+            timeMillis,
+            EventTimes.toMillis("horizon", horizon, 0),
+            new Output<>(StageBuilder.DEFAULT_OUTPUT, getCodec()),
+            new Output<>("duplicates", getCodec()),
+            new Output<>("too-old", getCodec()));
+    StageOutputs<O, D> outputs =
+        createKeyedStage(name, StageKind.PROCESS, getPartitionedType())
+            .buildOperator(
+                List.of(spec.unique(), spec.duplicates(), spec.tooOld()),
+                context -> new HorizonDeduplicator<>(context, spec));
+    return new Deduplicated<>(
+        outputs.get(spec.unique()).keyBy(key, keySelector),
+        outputs.get(spec.duplicates()),
+        outputs.get(spec.tooOld()));
   }
 
   /**

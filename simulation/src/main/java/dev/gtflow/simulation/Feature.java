@@ -21,6 +21,8 @@ enum Feature {
   TIMER_INDEX_READ("runtime.state.TimerIndex#consumeEntries"),
   RUN_IMPORT("runtime.state.RunImport#importEntries"),
   ORDERED_MAP("runtime.state.OrderedMap#removeRange"),
+  ENTRY_EXPIRY("api.library.ExpiringMap#expireOrRequeue"),
+  HORIZON_DEDUPLICATION("api.internal.operator.HorizonDeduplicator#process"),
   RUN_SHARING("runtime.state.RunSharing#copyTaskKeys"),
   RUN_SWEEP("runtime.run.compaction.CompactionPolicy#recordSweep"),
   PAGE_REBUILD("storage.log.StripedRangeReader#rebuildPart"),

@@ -1,18 +1,22 @@
 package dev.gtflow.api.library;
 
+import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.internal.operator.OperatorCallbacks;
 import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.operator.Operator;
 import dev.gtflow.api.operator.TwoInputOperator;
+import dev.gtflow.api.state.MapState;
+import dev.gtflow.api.state.ValueState;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Clears all of a key's state in a stage once the key has had no record for a duration. A key with
- * a pending timer or resumption does not expire.
+ * A time to live for a value, for each entry of a map, or for all of a key's state in a stage. It
+ * is measured by idle timers, so waiting input and outages expire nothing. In an event-time stage,
+ * it is measured in event time.
  */
 public final class StateExpiry {
   private final Duration timeToLive;
@@ -21,7 +25,21 @@ public final class StateExpiry {
     this.timeToLive = Duration.ofMillis(Windows.toPositiveMillis(timeToLive));
   }
 
-  /** Wraps a factory for {@code process}. */
+  /** Requests a value that is cleared one time to live after its last {@code set}. */
+  public <T> ValueState<T> getValueState(KeyedContext<?> context, String name, Codec<T> codec) {
+    return new ExpiringValue<>(context, name, codec, timeToLive);
+  }
+
+  /** Requests a map whose entries are removed one time to live after their last {@code put}. */
+  public <M, V> MapState<M, V> getMapState(
+      KeyedContext<?> context, String name, Codec<M> keyCodec, Codec<V> valueCodec) {
+    return new ExpiringMap<>(context, name, keyCodec, valueCodec, timeToLive);
+  }
+
+  /**
+   * Wraps a factory for {@code process}. All state of a key is cleared once it has had no record
+   * for the time to live, unless it has a pending timer or resumption.
+   */
   public <K, T> Function<KeyedContext<K>, OneInputOperator<T>> wrapOneInput(
       Function<KeyedContext<K>, OneInputOperator<T>> factory) {
     return stageContext -> {
@@ -31,7 +49,7 @@ public final class StateExpiry {
     };
   }
 
-  /** Wraps a factory for {@code coProcess}. */
+  /** Like {@link #wrapOneInput}, for {@code coProcess}. */
   public <K, A, B> Function<KeyedContext<K>, TwoInputOperator<A, B>> wrapTwoInput(
       Function<KeyedContext<K>, TwoInputOperator<A, B>> factory) {
     return stageContext -> {

@@ -79,7 +79,8 @@ public final class EventTimeJob implements Job {
     STATE_PROGRAM,
     JOIN_INTERVAL,
     ASYNC,
-    UNORDERED_ASYNC
+    UNORDERED_ASYNC,
+    EXPIRY
   }
 
   private interface Model extends Function<Batch, List<TimedItem>> {}
@@ -308,6 +309,17 @@ public final class EventTimeJob implements Job {
             modelIntervalJoin(first, right),
             key);
       }
+      case EXPIRY ->
+          modelEachKey(
+              first,
+              keyed.process(
+                  name,
+                  codec,
+                  (context, output) -> {
+                    ExpiryProgram program = new ExpiryProgram(context);
+                    return item -> output.emit(new Item(item.key, program.applyValue(item.value)));
+                  }),
+              EventTimeJob::modelExpiry);
       case STATE_PROGRAM -> {
         boolean isReordered = codec.equals(EXTENDED_ITEMS);
         yield modelEachKey(
@@ -354,6 +366,17 @@ public final class EventTimeJob implements Job {
       throw new IllegalArgumentException("the value is a multiple of 7");
     }
     return item;
+  }
+
+  private static List<TimedItem> modelExpiry(List<TimedItem> items) {
+    ExpiryProgram.Model model = new ExpiryProgram.Model();
+    return items.stream()
+        .map(
+            timed ->
+                new TimedItem(
+                    timed.timeMillis,
+                    new Item(timed.item.key, model.applyValue(timed.item.value, timed.timeMillis))))
+        .toList();
   }
 
   private static boolean isInvalid(Item item) {

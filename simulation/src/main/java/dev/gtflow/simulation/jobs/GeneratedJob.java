@@ -88,7 +88,8 @@ public final class GeneratedJob implements Job {
     LOOKUP,
     STATE_PROGRAM,
     ASYNC,
-    UNORDERED_ASYNC
+    UNORDERED_ASYNC,
+    DEDUPLICATE_WITHIN
   }
 
   private record Step(
@@ -108,6 +109,8 @@ public final class GeneratedJob implements Job {
   public static final int STEP_COUNT = 7;
 
   /** Changes the schemas of every state program. */
+  private static final long HORIZON_MILLIS = 40;
+
   private static final String REORDERING_PARAMETER = "isStateReordered";
 
   private static final Codec<Item> CODEC = ITEMS.codec();
@@ -262,6 +265,7 @@ public final class GeneratedJob implements Job {
       case UNORDERED_ASYNC -> addReorder(addCalls(name, flow.unordered()));
       case DEDUPLICATE ->
           keyItems(addFilters(flow.atLeastOnce())).deduplicate(name, Item::sequence);
+      case DEDUPLICATE_WITHIN -> addRetransmissions(name, flow);
       case REORDER -> addReorder(addFilters(flow.unordered()));
       case SPLIT -> {
         var outputs =
@@ -342,6 +346,44 @@ public final class GeneratedJob implements Job {
             service
                 .startAttempt(new CallService.Request(name, item, /* isUnique= */ true), key)
                 .thenApply(ignored -> item.mixDigest(2)));
+  }
+
+  /** Follows each item by a repeat of an earlier one, which must be a duplicate or too old. */
+  private Flow<Item, KeyOrdered, ExactlyOnce> addRetransmissions(
+      String name, Flow<Item, KeyOrdered, ExactlyOnce> flow) {
+    var repeated =
+        flow.flatMap(
+            qualifyName("retransmit"),
+            CODEC,
+            (item, output) -> {
+              output.emit(item);
+              long age =
+                  Math.floorMod(item.digest(), Math.min(item.sequence(), 2 * HORIZON_MILLIS));
+              output.emit(new Item(item.key(), item.sequence() - age, age, false));
+            });
+    var outputs =
+        keyItems(repeated)
+            .deduplicateWithin(
+                name,
+                Duration.ofMillis(HORIZON_MILLIS),
+                Item::sequence,
+                Codecs.LONG,
+                item -> item.sequence() % 3);
+    outputs
+        .duplicates()
+        .filter(
+            qualifyName("check-duplicates"), item -> dropIf(item.digest() <= HORIZON_MILLIS, item));
+    outputs
+        .tooOld()
+        .filter(qualifyName("check-too-old"), item -> dropIf(item.digest() > HORIZON_MILLIS, item));
+    return outputs.unique();
+  }
+
+  private static boolean dropIf(boolean isExpected, Item item) {
+    if (!isExpected) {
+      throw new IllegalStateException("the repeat " + item + " is in the wrong output");
+    }
+    return false;
   }
 
   /** Precedes each item by an invalid one, whose effects the dead-letter guard must roll back. */
