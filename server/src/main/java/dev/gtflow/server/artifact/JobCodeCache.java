@@ -29,12 +29,14 @@ public final class JobCodeCache implements JobCodeLoader {
   private record UnloadedEntry(
       long deploymentId, WeakReference<LoadedJob> code, CompletableFuture<Void> collected) {}
 
+  private final ClusterView cluster;
   private final ArtifactClient artifacts;
   private final JobBuilder builder;
   private final Map<Long, Entry> entriesByJobId = new HashMap<>();
   private final Map<Long, UnloadedEntry> unloadedByJobId = new HashMap<>();
 
   public JobCodeCache(ClusterView cluster, ArtifactClient artifacts, JobBuilder builder) {
+    this.cluster = cluster;
     this.artifacts = artifacts;
     this.builder = builder;
     cluster.addListener(
@@ -101,7 +103,7 @@ public final class JobCodeCache implements JobCodeLoader {
   private CompletableFuture<LoadedJob> fetchCode(
       JobInfo job, JobDefinition definition, JobBuilder.Stopwatch stopwatch, int remainingCount) {
     return artifacts
-        .fetchJar(job.id(), definition.artifact(), () -> findEntry(job, definition).isPresent())
+        .fetchJar(job.id(), definition.artifact(), () -> hasJar(job.id(), definition))
         .thenCompose(
             jar ->
                 builder.buildJob(
@@ -115,6 +117,15 @@ public final class JobCodeCache implements JobCodeLoader {
                         && RequestException.from(cause).getCode().equals(AdminErrors.DAMAGED_JAR)
                     ? fetchCode(job, definition, stopwatch, remainingCount - 1)
                     : CompletableFuture.failedFuture(cause));
+  }
+
+  /**
+   * A request for another deployment replaces the job's entry, but tasks may still await this one.
+   */
+  private boolean hasJar(long jobId, JobDefinition definition) {
+    return cluster.findJob(jobId).stream()
+        .flatMap(job -> job.groups().stream())
+        .anyMatch(group -> group.id() == definition.artifact().groupId());
   }
 
   private Optional<Entry> findEntry(JobInfo job, JobDefinition definition) {
