@@ -23,6 +23,7 @@ final class FaultInjector {
           Fault.KILL,
           Fault.UPGRADE,
           Fault.REPARTITION,
+          Fault.RANGE_CHANGES,
           Fault.BACKUP,
           Fault.DRAIN_AND_RESTART);
 
@@ -127,6 +128,8 @@ final class FaultInjector {
       case UPGRADE -> administrator.upgradeJob(/* changesCode= */ false);
       case CODE_CHANGE -> administrator.upgradeJob(/* changesCode= */ true);
       case REPARTITION -> administrator.repartitionJob();
+      case RANGE_CHANGES ->
+          workload.changeRangesFor(schedule.drawDuration().multipliedBy(random.nextInt(1, 4)));
       case ABORTED_CHANGE -> {
         CompletableFuture<Void> trigger = new CompletableFuture<>();
         simulator.schedule(schedule.drawDuration().toNanos() / 16, () -> trigger.complete(null));

@@ -13,6 +13,7 @@ enum Feature {
   WIDE_STRIPE,
   DISK_READ_LATENCY,
   BACKUP_RESTORE,
+  HUNDRED_RANGE_CHANGES,
   KEY_LOAD("runtime.state.KeyCache#loadHead"),
   KEY_EVICTION("runtime.state.KeyEvictor#evictKeys"),
   RUN_COMPACTION("runtime.run.compaction.Compaction#finishRun"),
@@ -27,6 +28,8 @@ enum Feature {
   RUN_SWEEP("runtime.run.compaction.CompactionPolicy#recordSweep"),
   PAGE_REBUILD("storage.log.StripedRangeReader#rebuildPart"),
   STATE_IMPORT("runtime.restore.StateImport#importPartition"),
+  PARENT_IMPORT("runtime.restore.StateImport#importParents"),
+  REROUTED_RECORDS("runtime.channel.OutboundChannel#appendRerouted"),
   STATE_MIGRATION("runtime.chain.StateMigration#convertState"),
   RELAYED_FRAME("protocol.overlay.Overlay#forwardFrame"),
   RELAYED_MULTICAST("protocol.overlay.Overlay#splitMulticast"),
@@ -61,6 +64,10 @@ enum Feature {
           Set.of(RELAYED_FRAME, RUN_SHARING, PRODUCER_IMPORT, BACKUP_RESTORE),
           Set.of(WIDE_STRIPE, RELAYED_FRAME, BLOCKING_READ),
           Set.of(ASYNC_RESTORE, STATE_IMPORT, EVENT_TIME_WINDOW),
+          Set.of(HUNDRED_RANGE_CHANGES, RUN_SHARING, REROUTED_RECORDS),
+          Set.of(PARENT_IMPORT, BACKUP_RESTORE, STATE_MIGRATION),
+          Set.of(PARENT_IMPORT, BROADCAST_TABLE, REROUTED_RECORDS),
+          Set.of(PARENT_IMPORT, IDLE_TIMER, DEAD_LETTER),
           Set.of(BROADCAST_TABLE, STATE_MIGRATION));
 
   /** A method of any signature. */

@@ -57,7 +57,10 @@ record RunPlan(
       // Its check of cursors reads the ledger of that job.
       faults.replaceAll(fault -> fault == Fault.CLUSTER_RESTORE ? Fault.BACKUP : fault);
       // These copy or convert state, so every run with a reference model has one of them.
-      faults.add(choose(random, List.of(Fault.CODE_CHANGE, Fault.REPARTITION, Fault.BACKUP)));
+      faults.add(
+          choose(
+              random,
+              List.of(Fault.CODE_CHANGE, Fault.REPARTITION, Fault.RANGE_CHANGES, Fault.BACKUP)));
     }
     ClusterShape shape =
         ClusterShape.drawShape(random, drawMachineCount(random, faults))

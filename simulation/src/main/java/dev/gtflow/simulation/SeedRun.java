@@ -31,6 +31,7 @@ final class SeedRun {
           Fault.UNRELIABLE_NETWORK,
           Fault.EMPTY_DISK,
           Fault.REPARTITION,
+          Fault.RANGE_CHANGES,
           Fault.CODE_CHANGE);
 
   /** The size of a run that kept every promise. */
@@ -99,6 +100,7 @@ final class SeedRun {
     workload.awaitCommand();
     workload.auditState();
     long recordCount = workload.verifyStoredOutput();
+    recordFeatureIf(workload.awaitRangeChanges() >= 100, Feature.HUNDRED_RANGE_CHANGES);
     if (faults.contains(Fault.CLUSTER_RESTORE)) {
       new ClusterRestore(schedule.getSimulator(), schedule.getWorkload())
           .restoreAndCheckCursors(schedule);
@@ -148,6 +150,7 @@ final class SeedRun {
     restored.finishInput(FaultSchedule.PROGRESS_TIMEOUT);
     restored.auditState();
     restored.verifyStoredOutput();
+    restored.awaitRangeChanges();
     simulator.recordFeature(Feature.BACKUP_RESTORE.name());
   }
 

@@ -47,6 +47,7 @@ final class Workload {
   private final MetadataAgreement agreement = new MetadataAgreement();
   private final List<ProducerClient> producers = new ArrayList<>();
   private final List<ProducerInput> inputs = new ArrayList<>();
+  private @Nullable RangeChanger rangeChanger;
   private @Nullable ReaderClient reader;
   private @Nullable HttpProducerClient httpProducer;
   private Duration recordCost = Duration.ZERO;
@@ -143,6 +144,32 @@ final class Workload {
     }
   }
 
+  void changeRangesFor(Duration duration) {
+    // Off until clients follow splits and merges; see journal/range-changes.md.
+    if (reader == null || !Boolean.getBoolean("gtflow.rangeChanges")) {
+      return;
+    }
+    if (rangeChanger == null) {
+      rangeChanger = new RangeChanger(simulator, cluster, job.getJobName());
+    }
+    rangeChanger.changeRangesFor(duration);
+  }
+
+  private void stopRangeChanges() {
+    if (rangeChanger != null) {
+      rangeChanger.stopChanges();
+    }
+  }
+
+  /** Requires every split and merge to end, and to leave no task behind. Returns their number. */
+  int awaitRangeChanges() {
+    if (rangeChanger == null) {
+      return 0;
+    }
+    waitUntilClear(rangeChanger::findLeftover, OPERATION_TIMEOUT);
+    return rangeChanger.getChangeCount();
+  }
+
   void replaceReader() {
     if (reader != null) {
       reader.replaceProcess();
@@ -233,6 +260,7 @@ final class Workload {
 
   /** Waits for {@code otherObstacle} to clear, instead of for the running command. */
   void finishInput(Duration timeout, Supplier<Optional<String>> otherObstacle) {
+    stopRangeChanges();
     inputs.forEach(ProducerInput::finishInput);
     awaitOutput(timeout, otherObstacle);
   }

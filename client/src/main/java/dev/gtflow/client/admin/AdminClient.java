@@ -3,6 +3,7 @@ package dev.gtflow.client.admin;
 import dev.gtflow.protocol.admin.AccessState;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.ChangeNode;
+import dev.gtflow.protocol.admin.ChangeRange;
 import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.DeployJob;
 import dev.gtflow.protocol.admin.DeployOptions;
@@ -23,6 +24,7 @@ import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.range.RangeStep;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.Bytes;
 import java.time.Duration;
@@ -142,6 +144,16 @@ public final class AdminClient {
                     CHANGE_TIMEOUT,
                     operationId ->
                         new RepartitionJob(operationId, job, partitionCount, stageCounts)));
+  }
+
+  /** Splits or merges ranges of the tasks that run a stage; see {@link ChangeRange}. */
+  public CompletableFuture<Void> changeRange(String name, String stageName, RangeStep.Begin step) {
+    return findJob(name)
+        .thenCompose(
+            job ->
+                runOperation(
+                    CHANGE_TIMEOUT,
+                    operationId -> new ChangeRange(operationId, job, stageName, step)));
   }
 
   /** Drains or removes a node. The cluster continues the change after {@code timeout}. */

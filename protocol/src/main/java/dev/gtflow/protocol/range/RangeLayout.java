@@ -90,6 +90,18 @@ public record RangeLayout(
         && findTaskEntry(partition).isEmpty();
   }
 
+  /** Returns whether the partition once had a task, and now has none. */
+  public boolean hasEnded(int partition) {
+    return partition < nextPartition && findTaskEntry(partition).isEmpty();
+  }
+
+  /** Returns whether the partition is a parent that takes no more input, but still has a task. */
+  public boolean isClosed(int partition) {
+    return findChangeAsParent(partition)
+        .filter(change -> change.phase() != RangeChange.Phase.PREPARING)
+        .isPresent();
+  }
+
   public Optional<RangeChange> findChangeAsParent(int partition) {
     return changes.stream().filter(change -> change.hasParent(partition)).findAny();
   }

@@ -76,7 +76,7 @@ public record RangeMap(long version, List<Entry> entries) {
   }
 
   /** Returns the next version, in which {@code children} replace the adjacent {@code parents}. */
-  RangeMap replaceEntries(List<Entry> parents, List<Entry> children) {
+  public RangeMap replaceEntries(List<Entry> parents, List<Entry> children) {
     int index = Collections.indexOfSubList(entries, parents);
     if (index < 0) {
       throw new IllegalArgumentException(parents + " are not adjacent, or not in hash order");

@@ -1,10 +1,10 @@
 package dev.gtflow.runtime.chain;
 
 /** Writes each record to every receiver of a channel. */
-record BroadcastOutput(ChainOutput channel, int receiverCount) implements ChainOutput {
+record BroadcastOutput(ChainOutput channel, Receivers receivers) implements ChainOutput {
   @Override
-  public void write(int partition, byte[] array, int offset, int length) {
-    for (int receiver = 0; receiver < receiverCount; receiver++) {
+  public void write(int index, byte[] array, int offset, int length) {
+    for (int receiver = 0; receiver < receivers.getCount(); receiver++) {
       channel.write(receiver, array, offset, length);
     }
   }

@@ -4,6 +4,7 @@ import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.protocol.env.ClusterClock;
+import dev.gtflow.protocol.range.RangeLayout;
 import dev.gtflow.protocol.range.RangeMap;
 
 /** What an operator chain needs from the task or the test that runs it. */
@@ -25,9 +26,16 @@ public interface ChainEnvironment {
 
   MetricCounter getCounter(String stageName, String counterName);
 
-  /** Returns the hash ranges of the tasks of {@code chain}. */
+  /**
+   * Returns the hash ranges of the tasks of {@code chain}. They include this task, if it is one.
+   */
   default RangeMap getRangeMap(ChainPlan chain) {
     return RangeMap.createEqual(chain.partitionCount());
+  }
+
+  /** Returns the senders of a channel, until {@link OperatorChain#setSenders} changes them. */
+  default RangeLayout getSenders(ChainPlan chain) {
+    return RangeLayout.createEqual(chain.partitionCount());
   }
 
   /** Identifies the deploy or upgrade that supplied the chain's code and parameters. */

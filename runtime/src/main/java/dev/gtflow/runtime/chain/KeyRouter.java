@@ -27,10 +27,9 @@ final class KeyRouter implements ToIntFunction<Object> {
   private final Stage receiver;
   private final Codec<Object> keyCodec;
   private final Function<Object, Object> keySelector;
-  private final int receiverCount;
-  private final RangeLookup receivers;
+  private final Receivers receivers;
   private final RangeLookup origins;
-  private final int senderPartition;
+  private final int senderIndex;
   private final Invocation invocation;
   private final Encoder keyEncoder = new Encoder();
 
@@ -52,19 +51,19 @@ final class KeyRouter implements ToIntFunction<Object> {
       LoadedJob job,
       ChainEnvironment environment,
       ChannelPlan outbound,
-      int senderPartition,
+      Receivers receivers,
+      int senderIndex,
       IntSupplier originGetter,
       Invocation invocation) {
     Channel channel = outbound.channel();
     this.originGetter = originGetter;
-    this.senderPartition = senderPartition;
+    this.senderIndex = senderIndex;
     this.invocation = invocation;
     receiver = plan.graph().getStage(channel.toStage());
     StageCode code = job.getCode(receiver.name());
     keyCodec = Objects.requireNonNull(code.keyCodec());
     keySelector = code.keySelectors().get(channel.inputIndex());
-    receivers = new RangeLookup(environment.getRangeMap(plan.getChainOf(receiver.name())));
-    receiverCount = receivers.getRangeCount();
+    this.receivers = receivers;
     Stage origin = plan.graph().listOrderPath(channel).get(0);
     origins = new RangeLookup(environment.getRangeMap(plan.getChainOf(origin.name())));
     originCount =
@@ -90,27 +89,27 @@ final class KeyRouter implements ToIntFunction<Object> {
       Text key = Invocation.encodeKey(keySelector.apply(record), keyCodec, keyEncoder);
       hash = Partitioner.computeRoutingHash(key.getArray(), key.getOffset(), key.getLength());
     } catch (Exception e) {
-      return routeInvalidRecord(record, e, senderPartition % receiverCount, true);
+      return routeInvalidRecord(record, e, senderIndex % receivers.getCount(), true);
     }
-    int partition = receivers.selectPartition(hash);
+    int index = receivers.selectIndex(hash);
     if (originCount == 0 || hasValidOrigin(record, hash) || invocation.isKeyObsolete()) {
-      return partition;
+      return index;
     }
     // Only a receiver that does not own the key notices the fault.
     return routeInvalidRecord(
         record,
         Invocation.createForeignKeyException(keySelector.apply(record), originGetter.getAsInt()),
-        (partition + 1) % receiverCount,
-        receiverCount > 1);
+        (index + 1) % receivers.getCount(),
+        receivers.getCount() > 1);
   }
 
   /** Lets the receiver emit the dead letter if it can, and otherwise fails this task. */
   private int routeInvalidRecord(
-      Object record, Exception cause, int partition, boolean isNoticedByReceiver) {
+      Object record, Exception cause, int index, boolean isNoticedByReceiver) {
     if (!isNoticedByReceiver || receiver.findDeadLetterIndex() < 0) {
       invocation.recordFailure(receiver.name(), record, cause);
     }
-    return partition;
+    return index;
   }
 
   private boolean hasValidOrigin(Object record, int hash) {
@@ -122,7 +121,7 @@ final class KeyRouter implements ToIntFunction<Object> {
 
   private int computeOrigin(Object record, int hash) {
     if (!hasOtherOriginForm) {
-      return origins.selectPartition(hash);
+      return origins.selectIndex(hash);
     }
     Codec<Object> bareCodec = Codecs.normalize(keyCodec);
     keyEncoder.reset();
@@ -131,7 +130,7 @@ final class KeyRouter implements ToIntFunction<Object> {
     } else {
       bareCodec.writeRecord(keyEncoder, keySelector.apply(record));
     }
-    return origins.selectPartition(
+    return origins.selectIndex(
         Partitioner.computeRoutingHash(keyEncoder.getArray(), 0, keyEncoder.getLength()));
   }
 

@@ -10,7 +10,12 @@ import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.StageCode;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.state.ValueState;
+import dev.gtflow.protocol.range.HashRange;
+import dev.gtflow.protocol.range.RangeLayout;
+import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.protocol.wire.Bytes;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Checks that each key of one inbound channel has one sender, which proves the order of its
@@ -33,6 +38,7 @@ public final class KeySenders {
   private final boolean expiresWithState;
 
   private int senderPartition = UNKNOWN_SENDER;
+  private Map<Integer, HashRange> rangesBySender = Map.of();
 
   KeySenders(ExecutionPlan plan, ChannelPlan inbound, StageCode code, Invocation invocation) {
     this.invocation = invocation;
@@ -47,6 +53,12 @@ public final class KeySenders {
             .getInternalColumns()
             .createValue(
                 StateNames.ofState(stage, "#sender-" + inputIndex), Codecs.ofRecord(Sender.class));
+  }
+
+  void setLayout(RangeLayout layout) {
+    rangesBySender =
+        layout.listTaskEntries().stream()
+            .collect(Collectors.toMap(RangeMap.Entry::partition, RangeMap.Entry::range));
   }
 
   /** Sets the sender of the following records. */
@@ -94,14 +106,26 @@ public final class KeySenders {
   }
 
   private boolean tryAcceptSelectedKey() {
-    if (senderPartition == UNKNOWN_SENDER) {
+    if (senderPartition == UNKNOWN_SENDER || rangesBySender.size() == 1) {
       return true;
     }
     Sender previous = sender.get();
     if (previous != null && previous.groupId == senderGroupId) {
-      return previous.partition == senderPartition;
+      if (previous.partition == senderPartition) {
+        return true;
+      }
+      if (!mayPrecedeSender(previous.partition)) {
+        return false;
+      }
     }
     sender.set(new Sender(senderGroupId, senderPartition));
     return true;
+  }
+
+  /** A task sends only after the output of its ancestors, and of removed tasks, is processed. */
+  private boolean mayPrecedeSender(int previousPartition) {
+    HashRange previous = rangesBySender.get(previousPartition);
+    HashRange current = rangesBySender.get(senderPartition);
+    return previous == null || current == null || previous.overlaps(current);
   }
 }

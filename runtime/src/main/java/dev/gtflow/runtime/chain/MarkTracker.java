@@ -23,6 +23,7 @@ import dev.gtflow.api.internal.window.WindowSpec;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.protocol.admin.EventTimeProgress;
 import dev.gtflow.protocol.range.HashRange;
+import dev.gtflow.protocol.range.RangeLayout;
 import dev.gtflow.runtime.chain.EventTimeEntry.Kind;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.SharedColumn;
@@ -36,6 +37,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +66,7 @@ final class MarkTracker {
     /** The event-time stages of this task that get this stage's marks, directly or not. */
     final Set<Vertex> fusedSuccessors = new LinkedHashSet<>();
 
-    int receiverCount;
+    final List<Receivers> receivers = new ArrayList<>();
 
     /** Null unless this is a {@code mapAsync} stage. */
     @Nullable AsyncCalls calls;
@@ -83,6 +85,14 @@ final class MarkTracker {
       this.stage = stage;
       this.runner = runner;
       outputDelayMillis = stage.windows().map(WindowSpec::getOutputDelayMillis).orElse(0L);
+    }
+
+    int countReceivers() {
+      int count = 0;
+      for (Receivers channelReceivers : receivers) {
+        count += channelReceivers.getCount();
+      }
+      return count;
     }
 
     /** The least and the greatest long stand for no mark and the end of the input. */
@@ -104,6 +114,7 @@ final class MarkTracker {
   private final ExecutionPlan plan;
   private final ChainPlan chain;
   private final int partition;
+  private final int rangeIndex;
   private final HashRange hashRange;
   private final long deploymentId;
   private final LoadedJob job;
@@ -114,16 +125,19 @@ final class MarkTracker {
   private final Map<String, Vertex> vertices = new LinkedHashMap<>();
 
   private final Map<String, SenderMarks> marksBySubject = new HashMap<>();
+  private final Map<Integer, SenderMarks> marksByChannelId = new HashMap<>();
 
-  /** Only partition 0 has them: after a drain, all partitions have the same final time. */
+  /** Only the first task has them: after a drain, all tasks have the same final time. */
   private final Map<String, UpstreamProducers> producersByStage = new LinkedHashMap<>();
 
   private final Map<String, Long> startMillisBySubject = new LinkedHashMap<>();
+  private final SenderMarks.EntryWriter markEntryWriter = this::writeMarkEntry;
   private long firedTimerCount;
 
   /** The state's size when the due work began or the node last had room; -1 without such work. */
   private long bytesBelowLimit = -1;
 
+  private boolean areTimesLoaded;
   private boolean isLoaded;
   private boolean hasWork = true;
   private volatile List<EventTimeProgress> progress = List.of();
@@ -132,19 +146,21 @@ final class MarkTracker {
       ExecutionPlan plan,
       ChainPlan chain,
       int partition,
-      HashRange hashRange,
+      int rangeIndex,
+      Invocation invocation,
       long deploymentId,
       LoadedJob job,
-      KeyedStore store,
       Map<String, StageRunner> runners,
-      Map<Integer, ChainOutput> outputsByChannelId) {
+      Map<Integer, ChainOutput> outputsByChannelId,
+      Map<Integer, Receivers> receiversByChannelId) {
     this.plan = plan;
     this.chain = chain;
     this.partition = partition;
-    this.hashRange = hashRange;
+    this.rangeIndex = rangeIndex;
+    hashRange = invocation.hashRange;
     this.deploymentId = deploymentId;
     this.job = job;
-    this.store = store;
+    store = invocation.store;
     entries = store.createSharedEntries(COLUMN_NAME);
     for (Stage stage : chain.stages()) {
       if (stage.kind() == StageKind.PROGRESS
@@ -157,7 +173,7 @@ final class MarkTracker {
                 plan.graph().getChannelsFrom(stage.name()).stream()
                     .anyMatch(channel -> channel.type().isComplete())));
       }
-      if (partition == 0 && stage.kind().usesEventTime()) {
+      if (rangeIndex == 0 && stage.kind().usesEventTime()) {
         UpstreamProducers producers = new UpstreamProducers(job, stage.name());
         producersByStage.put(stage.name(), producers);
         producers.forEachEntry(startMillisBySubject::put);
@@ -170,11 +186,14 @@ final class MarkTracker {
     }
     for (ChannelPlan outbound : chain.outboundChannels()) {
       if (outbound.channel().type().isComplete()) {
-        getVertex(outbound.channel().fromStage())
-            .markWriters
-            .add(createMarkWriter(outbound, requireNonNull(outputsByChannelId.get(outbound.id()))));
-        getVertex(outbound.channel().fromStage()).receiverCount +=
-            plan.getChain(outbound.toGroupId()).partitionCount();
+        Vertex vertex = getVertex(outbound.channel().fromStage());
+        Receivers receivers = requireNonNull(receiversByChannelId.get(outbound.id()));
+        vertex.receivers.add(receivers);
+        vertex.markWriters.add(
+            createMarkWriter(
+                outbound,
+                new BroadcastOutput(
+                    requireNonNull(outputsByChannelId.get(outbound.id())), receivers)));
       }
     }
     for (Vertex vertex : vertices.values()) {
@@ -190,9 +209,8 @@ final class MarkTracker {
     Channel channel = plan.graph().channels().get(channelId);
     String channelName = plan.graph().getStableChannelName(channelId);
     Vertex vertex = getVertex(channel.toStage());
-    SenderMarks marks =
-        new SenderMarks(
-            channelName, plan.getChainOf(channel.fromStage()).partitionCount(), deploymentId);
+    SenderMarks marks = new SenderMarks(channelName, deploymentId);
+    marksByChannelId.put(channelId, marks);
     marks.listSubjects().forEach(subject -> marksBySubject.put(subject, marks));
     vertex.marksByChannel.add(marks);
     Emitter<Object> events =
@@ -202,7 +220,7 @@ final class MarkTracker {
     return record -> {
       loadState();
       if (record instanceof MarkCodec.Mark mark) {
-        marks.receiveMark(mark, this::writeMarkEntry);
+        marks.receiveMark(mark, markEntryWriter);
         hasWork = true;
       } else if (record instanceof MarkCodec.RegroupedEvent regrouped) {
         invocation.emitRegrouped(events, regrouped.event());
@@ -210,6 +228,23 @@ final class MarkTracker {
         events.emit(record);
       }
     };
+  }
+
+  void setSenders(int channelId, RangeLayout layout) {
+    SenderMarks marks = marksByChannelId.get(channelId);
+    if (marks != null) {
+      marks.setSenders(layout);
+      hasWork = true;
+    }
+  }
+
+  /** New receivers start without marks, and rerouting drops those that were in flight. */
+  void repeatMark(int channelId) {
+    Channel channel = plan.graph().channels().get(channelId);
+    if (channel.type().isComplete()) {
+      getVertex(channel.fromStage()).hasSentMark = false;
+      hasWork = true;
+    }
   }
 
   /** Throws if an upgrade adds a producer for a time whose results are final. Changes no state. */
@@ -284,6 +319,9 @@ final class MarkTracker {
     hasWork = false;
     List<EventTimeProgress> slowestProducers = new ArrayList<>();
     for (Vertex vertex : vertices.values()) {
+      for (SenderMarks marks : vertex.marksByChannel) {
+        marks.deleteRemovedEntries(markEntryWriter);
+      }
       vertex.inputMillis = computeInputMillis(vertex, slowestProducers);
       raiseFinalTime(vertex, vertex.inputMillis);
       boolean hasDueTimer = vertex.runner.hasEventTimer(vertex.inputMillis);
@@ -299,7 +337,7 @@ final class MarkTracker {
       }
       if (!vertex.isAdvancing
           || firedTimerCount - vertex.sentTimerCount
-              >= (long) TIMERS_PER_MARK * vertex.receiverCount) {
+              >= (long) TIMERS_PER_MARK * vertex.countReceivers()) {
         sendMark(vertex);
       }
     }
@@ -339,24 +377,44 @@ final class MarkTracker {
     return store.getUsedBytes() - bytesBelowLimit > memory.getLimitBytes() / STATE_RESERVE_DIVISOR;
   }
 
-  /** Reads the restored entries once, and removes those that a repartitioning has made obsolete. */
+  /**
+   * Reads the restored marks and final times once, and replaces those of imported tasks. Until
+   * then, another import could apply a sibling's deletion of those to this task's copies.
+   */
+  void loadTimes() {
+    if (areTimesLoaded) {
+      return;
+    }
+    areTimesLoaded = true;
+    loadEntries(kind -> kind != Kind.ROW);
+    startMillisBySubject.forEach((subject, millis) -> writeMarkEntry(subject, 0, millis));
+    for (Vertex vertex : vertices.values()) {
+      vertex.marksByChannel.forEach(marks -> marks.storeTags(markEntryWriter));
+      restoreFinalTime(vertex);
+    }
+  }
+
+  private void loadEntries(Predicate<Kind> isSelected) {
+    entries
+        .copyEntries()
+        .forEach(
+            (name, value) -> {
+              EventTimeEntry entry = EventTimeEntry.decodeName(name);
+              if (isSelected.test(entry.kind()) && !loadEntry(name, entry, value)) {
+                entries.setEntry(name, null);
+              }
+            });
+  }
+
+  /** Reads the restored state once. Unlike {@link #loadTimes}, this runs job code. */
   private void loadState() {
     if (isLoaded) {
       return;
     }
     isLoaded = true;
-    entries
-        .copyEntries()
-        .forEach(
-            (name, value) -> {
-              if (!loadEntry(name, value)) {
-                entries.setEntry(name, null);
-              }
-            });
-    startMillisBySubject.forEach((subject, millis) -> writeMarkEntry(subject, 0, millis));
+    loadEntries(kind -> kind == Kind.ROW);
+    loadTimes();
     for (Vertex vertex : vertices.values()) {
-      vertex.marksByChannel.forEach(marks -> marks.storeTags(this::writeMarkEntry));
-      restoreFinalTime(vertex);
       if (vertex.runner.getOperator() instanceof ProgressOperator<?> operator) {
         // Not every upgrade drains, and the next one may add a producer again.
         for (boolean hasMoreKeys = true; hasMoreKeys; ) {
@@ -374,8 +432,7 @@ final class MarkTracker {
   }
 
   /** Returns whether the entry is to be kept. */
-  private boolean loadEntry(Text name, long value) {
-    EventTimeEntry entry = EventTimeEntry.decodeName(name);
+  private boolean loadEntry(Text name, EventTimeEntry entry, long value) {
     boolean isOwn = entry.groupId() == chain.groupId() && entry.partition() == partition;
     if (entry.kind() == Kind.MARK) {
       SenderMarks marks = marksBySubject.get(entry.subject());
@@ -394,7 +451,7 @@ final class MarkTracker {
       return vertex.runner.tryProcessRow(
           getRowCodec(vertex).decode(entry.row(), 0, entry.row().length),
           () -> indexRow(vertex, name, entry.row().length),
-          partition == 0);
+          rangeIndex == 0);
     }
     vertex.storedFinalMillis.accept(value);
     return isOwn;
@@ -468,15 +525,13 @@ final class MarkTracker {
     }
   }
 
-  private LongConsumer createMarkWriter(ChannelPlan outbound, ChainOutput output) {
-    ChainOutput receivers =
-        new BroadcastOutput(output, plan.getChain(outbound.toGroupId()).partitionCount());
+  private LongConsumer createMarkWriter(ChannelPlan outbound, ChainOutput receivers) {
     boolean carriesOrigin = OrderOrigins.carriesOrigin(plan, outbound.channel());
     Encoder encoder = new Encoder();
     return millis -> {
       encoder.reset();
       if (carriesOrigin) {
-        encoder.writeUnsigned(partition);
+        encoder.writeUnsigned(rangeIndex);
       }
       MarkCodec.writeMark(encoder, new MarkCodec.Mark(partition, millis));
       receivers.write(ChainOutput.ANY_PARTITION, encoder.getArray(), 0, encoder.getLength());
@@ -491,7 +546,7 @@ final class MarkTracker {
           EventTimers.requireIncompleteTime(vertex.runner, version);
           indexRow(vertex, name, row.length);
         };
-    if (vertex.runner.tryProcessRow(version, addRow, partition == 0)) {
+    if (vertex.runner.tryProcessRow(version, addRow, rangeIndex == 0)) {
       entries.setEntry(name, 0L);
     }
   }
@@ -507,7 +562,7 @@ final class MarkTracker {
     return job.getCode(vertex.stage.name()).inputCodecs().get(1);
   }
 
-  private void writeMarkEntry(String subject, int sender, long value) {
+  private void writeMarkEntry(String subject, int sender, @Nullable Long value) {
     entries.setEntry(nameOwnEntry(Kind.MARK, subject, sender), value);
   }
 

@@ -2,10 +2,6 @@ package dev.gtflow.runtime.chain;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
-import dev.gtflow.api.codec.Decoder;
-import dev.gtflow.api.codec.Encoder;
-import dev.gtflow.api.codec.Partitioner;
-import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.internal.async.AsyncOperator;
 import dev.gtflow.api.internal.compile.ClassCopier;
 import dev.gtflow.api.internal.eventtime.EventCodec;
@@ -28,6 +24,9 @@ import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.Operator;
 import dev.gtflow.protocol.admin.EventTimeProgress;
 import dev.gtflow.protocol.admin.RecordCount;
+import dev.gtflow.protocol.range.RangeLayout;
+import dev.gtflow.protocol.range.RangeLookup;
+import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.guard.LeakDetector;
 import dev.gtflow.runtime.state.KeyedStore;
@@ -66,6 +65,10 @@ public final class OperatorChain {
   private final ExecutionPlan plan;
   private final ChainPlan chain;
   private final int partition;
+
+  /** This task's position in its group, in hash order. It equals the partition before any split. */
+  private final int rangeIndex;
+
   private final LoadedJob job;
   private final ChainEnvironment environment;
   private final Invocation invocation;
@@ -80,6 +83,7 @@ public final class OperatorChain {
 
   private final Map<Integer, ChainOutput> outputsByChannelId = new HashMap<>();
   private final Map<Channel, KeySenders> keySendersByChannel = new HashMap<>();
+  private final Map<Integer, Receivers> receiversByChannelId = new HashMap<>();
 
   private final Map<String, AsyncCalls> callsByStage = new LinkedHashMap<>();
 
@@ -104,8 +108,9 @@ public final class OperatorChain {
     this.job = job;
     this.environment = environment;
     chain = plan.findChain(groupId).orElseThrow();
-    invocation =
-        new Invocation(store, partition, environment.getRangeMap(chain).getRange(partition));
+    RangeMap ownMap = environment.getRangeMap(chain);
+    invocation = new Invocation(store, partition, ownMap.getRange(partition));
+    rangeIndex = new RangeLookup(ownMap).selectIndex((int) invocation.hashRange.start());
     dependencies = new StageDependencies(chain);
     leakDetector = new LeakDetector(environment::nowNanos);
     // Downstream first, because an operator receives its emitters when it is created.
@@ -119,12 +124,13 @@ public final class OperatorChain {
                 plan,
                 chain,
                 partition,
-                invocation.hashRange,
+                rangeIndex,
+                invocation,
                 environment.getDeploymentId(),
                 job,
-                store,
                 runnersByStage,
-                outputsByChannelId)
+                outputsByChannelId,
+                receiversByChannelId)
             : null;
     if (marks != null) {
       callsByStage.forEach(marks::addCalls);
@@ -140,9 +146,33 @@ public final class OperatorChain {
             channel, new KeySenders(plan, inbound, job.getCode(channel.toStage()), invocation));
       }
       getChannelInput(inbound.id());
+      setSenders(inbound, environment.getSenders(plan.getChain(inbound.fromGroupId())));
     }
     store.open();
-    skipStatesOfOtherChains(store);
+    StateNames.skipStatesOfOtherChains(store, job.graph(), chain);
+  }
+
+  /** Follows the splits and merges of a channel's senders. */
+  public void setSenders(ChannelPlan inbound, RangeLayout layout) {
+    findKeySenders(inbound).ifPresent(senders -> senders.setLayout(layout));
+    if (marks != null) {
+      marks.setSenders(inbound.id(), layout);
+    }
+  }
+
+  /** Routes a channel's later records by {@code map}, and states its mark to the new receivers. */
+  public void setReceivers(int channelId, RangeMap map) {
+    Objects.requireNonNull(receiversByChannelId.get(channelId)).setMap(map);
+    if (marks != null) {
+      marks.repeatMark(channelId);
+    }
+  }
+
+  /** Replaces the imported event-time entries by this task's own, before its first checkpoint. */
+  public void adoptImportedMarks() {
+    if (marks != null) {
+      marks.loadTimes();
+    }
   }
 
   public ChainInput getSourceInput(String sourceName) {
@@ -175,29 +205,9 @@ public final class OperatorChain {
             : createReceiver(channel));
   }
 
-  /**
-   * Returns the routing hash of a keyed channel's encoded records, or 0 where the stage will fail.
-   */
+  /** See {@link EncodedRecords#computeRoutingHash}. */
   public ToIntFunction<Bytes> createRoutingHasher(int channelId) {
-    Channel channel = plan.graph().channels().get(channelId);
-    Codec<Object> codec = getCodec(channel);
-    StageCode code = job.getCode(channel.toStage());
-    Decoder decoder = new Decoder();
-    Encoder encoder = new Encoder();
-    return bytes -> {
-      try {
-        Object record =
-            codec.readRecord(decoder.reset(bytes.array(), bytes.offset(), bytes.length()));
-        Text key =
-            Invocation.encodeKey(
-                code.keySelectors().get(channel.inputIndex()).apply(record),
-                Objects.requireNonNull(code.keyCodec()),
-                encoder);
-        return Partitioner.computeRoutingHash(key.getArray(), key.getOffset(), key.getLength());
-      } catch (Exception e) {
-        return 0;
-      }
-    };
+    return new EncodedRecords(plan, channelId, job)::computeRoutingHash;
   }
 
   /** Merged channels share an input and a schema, but each has its sender's codec. */
@@ -431,19 +441,6 @@ public final class OperatorChain {
     return limits;
   }
 
-  /** A repartitioning may import the state of a task that had other stages too. */
-  private void skipStatesOfOtherChains(KeyedStore store) {
-    for (Stage stage : job.graph().stages()) {
-      if (stage.key().isPresent() && !runnersByStage.containsKey(stage.name())) {
-        store.skipImportedTimers(StateNames.ofTimers(stage));
-        store.skipImportedTimers(StateNames.ofResumptions(stage));
-        for (StateSpec state : stage.states()) {
-          store.skipImportedState(StateNames.ofState(stage, state.name()), state);
-        }
-      }
-    }
-  }
-
   private void addStage(Stage stage) {
     String name = stage.name();
     StageCode code = job.getCode(name);
@@ -512,8 +509,7 @@ public final class OperatorChain {
         ChainOutput output = environment.getChannelOutput(outbound);
         outputsByChannelId.put(outbound.id(), output);
         if (outbound.routing() == Routing.BROADCAST) {
-          output =
-              new BroadcastOutput(output, plan.getChain(outbound.toGroupId()).partitionCount());
+          output = new BroadcastOutput(output, getReceivers(outbound));
         }
         consumers.add(
             new RecordWriter(
@@ -570,12 +566,19 @@ public final class OperatorChain {
 
   private ToIntFunction<Object> createRouter(ChannelPlan outbound) {
     Channel channel = outbound.channel();
-    int receiverCount = plan.findChain(outbound.toGroupId()).orElseThrow().partitionCount();
+    Receivers receivers = getReceivers(outbound);
     return switch (outbound.routing()) {
       case HASH ->
           new KeyRouter(
-              plan, job, environment, outbound, partition, createOriginGetter(channel), invocation);
-      case FORWARD -> record -> partition % receiverCount;
+              plan,
+              job,
+              environment,
+              outbound,
+              receivers,
+              rangeIndex,
+              createOriginGetter(channel),
+              invocation);
+      case FORWARD -> record -> rangeIndex % receivers.getCount();
       case ANY, BROADCAST -> record -> ChainOutput.ANY_PARTITION;
     };
   }
@@ -583,6 +586,12 @@ public final class OperatorChain {
   private IntSupplier createOriginGetter(Channel channel) {
     return OrderOrigins.isMergedBefore(plan, channel)
         ? () -> invocation.originPartition
-        : () -> partition;
+        : () -> rangeIndex;
+  }
+
+  private Receivers getReceivers(ChannelPlan outbound) {
+    return receiversByChannelId.computeIfAbsent(
+        outbound.id(),
+        id -> new Receivers(environment.getRangeMap(plan.getChain(outbound.toGroupId()))));
   }
 }

@@ -30,6 +30,8 @@ public record AckFrame(
     /** Send again from {@code received}, and report its backlog again. */
     RESEND,
     /** Stop: the receiver holds output of an earlier epoch that the sender's log lacks. */
-    RECEIVER_AHEAD
+    RECEIVER_AHEAD,
+    /** Reroute everything from {@code committed}: a split or merge has closed the receiver. */
+    FINAL
   }
 }

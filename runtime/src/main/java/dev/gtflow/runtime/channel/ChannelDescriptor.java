@@ -1,17 +1,23 @@
 package dev.gtflow.runtime.channel;
 
+import dev.gtflow.api.internal.plan.Routing;
+
 /**
  * What both ends know about a channel.
  *
  * @param id identifies the channel in frames
  * @param name identifies the channel in metrics and stall causes
+ * @param senderCount as of this epoch's start, so the two ends may differ
+ * @param initialReceiverCount before any split or merge
  */
 public record ChannelDescriptor(
     int id,
     String name,
+    int senderGroupId,
     int senderCount,
     int receiverGroupId,
-    int receiverCount,
+    int initialReceiverCount,
+    Routing routing,
     boolean isOrdered,
     boolean isExactlyOnce,
     int totalReservedCreditBytes) {
@@ -24,6 +30,10 @@ public record ChannelDescriptor(
    * needs no handshake and no credit message.
    */
   int getReservedCredit() {
-    return Math.min(FRAME_BYTES, totalReservedCreditBytes / senderCount);
+    return getReservedCredit(senderCount);
+  }
+
+  int getReservedCredit(int presentSenderCount) {
+    return Math.min(FRAME_BYTES, totalReservedCreditBytes / presentSenderCount);
   }
 }

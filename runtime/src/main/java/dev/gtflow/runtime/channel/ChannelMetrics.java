@@ -12,6 +12,7 @@ public final class ChannelMetrics {
   final Counter records;
   final Counter sentBytes;
   final Counter replayedBytes;
+  final Counter reroutedBytes;
   final Counter dataFrames;
   final Counter ackFrames;
   final Counter checkpointBytes;
@@ -33,6 +34,10 @@ public final class ChannelMetrics {
     records = createCounter("records", "Records emitted.");
     sentBytes = createCounter("sent_bytes", "Record bytes sent, replays included.");
     replayedBytes = createCounter("replayed_bytes", "Record bytes sent again or after a restore.");
+    reroutedBytes =
+        createCounter(
+            "rerouted_bytes",
+            "Record bytes moved to the successors of a split or merged receiver.");
     dataFrames = createCounter("data_frames", "Data frames and probes sent.");
     ackFrames = createCounter("ack_frames", "Acknowledgment and credit frames sent.");
     checkpointBytes = createCounter("checkpoint_bytes", "Output and positions checkpointed.");

@@ -2,6 +2,7 @@ package dev.gtflow.runtime.channel;
 
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.range.RangeLayout;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.protocol.wire.WireWriter;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -44,6 +46,9 @@ public final class InboundChannel implements CheckpointParticipant {
   private final Map<Integer, LinkReceiver> links = new LinkedHashMap<>();
   private final Set<LinkReceiver> changedLinks = new LinkedHashSet<>();
   private final Shared shared;
+  private final BufferLimit limit;
+  private Optional<RangeLayout> senders = Optional.empty();
+  private boolean isClosed;
 
   /**
    * Creates the end.
@@ -56,6 +61,7 @@ public final class InboundChannel implements CheckpointParticipant {
       ChannelMetrics metrics,
       RecordConsumer consumer,
       BufferLimit limit) {
+    this.limit = limit;
     EventLoop loop = context.getLoop();
     metrics.inFlightLimitBytes.recordValue(
         limit.getMaxBytes() + channel.totalReservedCreditBytes());
@@ -88,7 +94,35 @@ public final class InboundChannel implements CheckpointParticipant {
   }
 
   public void onFrame(Peer sender, DataFrame frame) {
-    getLink(frame.header().sender().partition()).onFrame(sender, frame);
+    int partition = frame.header().sender().partition();
+    if (!links.containsKey(partition) && isRemovedSender(partition)) {
+      // All of its output was acknowledged, and its position is forgotten.
+      return;
+    }
+    if (isClosed) {
+      getLink(partition).refuseFrame(sender, frame);
+    } else {
+      getLink(partition).onFrame(sender, frame);
+    }
+  }
+
+  /** Forgets the senders that splits and merges have removed. */
+  public void setSenders(RangeLayout layout) {
+    senders = Optional.of(layout);
+    for (LinkReceiver link : List.copyOf(links.values())) {
+      if (isRemovedSender(link.getPartition())) {
+        link.discard();
+        links.remove(link.getPartition());
+        changedLinks.remove(link);
+      }
+    }
+  }
+
+  /** Tells each sender where to reroute from. All processed input must be committed. */
+  public void close() {
+    isClosed = true;
+    limit.close();
+    links.values().forEach(LinkReceiver::sendFinalPosition);
   }
 
   /** Returns the action that acknowledges the input processed so far. */
@@ -143,6 +177,13 @@ public final class InboundChannel implements CheckpointParticipant {
 
   private LinkReceiver createLink(int senderPartition) {
     shared.metrics().senderPositions.recordValue(links.size() + 1L);
-    return new LinkReceiver(shared, senderPartition);
+    int senderCount =
+        senders.map(layout -> layout.map().entries().size()).orElse(shared.channel().senderCount());
+    return new LinkReceiver(
+        shared, senderPartition, shared.channel().getReservedCredit(senderCount));
+  }
+
+  private boolean isRemovedSender(int partition) {
+    return senders.isPresent() && senders.get().hasEnded(partition);
   }
 }

@@ -36,10 +36,10 @@ final class LinkReceiver {
   private long resendRequestedAt;
   private long urgentEnd;
 
-  LinkReceiver(InboundChannel.Shared shared, int partition) {
+  LinkReceiver(InboundChannel.Shared shared, int partition, int reservedCredit) {
     this.partition = partition;
     this.shared = shared;
-    reservedCredit = shared.channel().getReservedCredit();
+    this.reservedCredit = reservedCredit;
   }
 
   int getPartition() {
@@ -80,6 +80,24 @@ final class LinkReceiver {
       scheduleDelayedAck();
     }
     updateCredit();
+  }
+
+  /** Answers a frame after the task's final checkpoint. */
+  void refuseFrame(Peer sender, DataFrame frame) {
+    if (admitFrame(sender, frame)) {
+      sendFinalPosition();
+    }
+  }
+
+  void sendFinalPosition() {
+    resetCredit();
+    sendAck(AckFrame.Kind.FINAL);
+  }
+
+  /** Returns the credit of a sender that no longer exists. */
+  void discard() {
+    session = null;
+    resetCredit();
   }
 
   /** Returns the action that acknowledges the input processed so far. */

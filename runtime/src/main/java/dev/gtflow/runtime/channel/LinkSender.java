@@ -21,6 +21,14 @@ final class LinkSender {
   /** A link with more unacknowledged data uses its own connection, which keeps frames in order. */
   private static final int MAX_FORWARDED_BYTES = 64 << 10;
 
+  private enum State {
+    OPEN,
+    /** The range map lacks the receiver, so only probes ask for its final position. */
+    CLOSING,
+    /** The receiver has processed exactly the records before the buffer's start. */
+    FINAL
+  }
+
   private final ChannelDescriptor channel;
   private final ChannelContext context;
   private final ChannelMetrics metrics;
@@ -39,6 +47,7 @@ final class LinkSender {
   private long urgentEnd;
   private long probeDeadlineNanos = DeadlineTimer.NEVER;
   private int unansweredProbeCount;
+  private State state = State.OPEN;
 
   LinkSender(
       ChannelDescriptor channel,
@@ -76,6 +85,18 @@ final class LinkSender {
     sent = buffer.getStart();
   }
 
+  /** Stops sending records, and returns whether the receiver's final position is known. */
+  boolean tryClose() {
+    if (buffer.getStart() == released) {
+      // The receiver cannot have processed more than was released.
+      markFinal();
+    } else if (state == State.OPEN) {
+      state = State.CLOSING;
+      sendBacklog();
+    }
+    return state == State.FINAL;
+  }
+
   void setLocation(Owner newLocation) {
     if (location != null && newLocation.epoch() <= location.epoch()) {
       return;
@@ -98,7 +119,7 @@ final class LinkSender {
 
   /** Asks the receiver not to delay its acknowledgment of what is released so far. */
   void requestUrgentAck() {
-    if (urgentEnd < released && buffer.getStart() < released) {
+    if (urgentEnd < released && buffer.getStart() < released && state == State.OPEN) {
       urgentEnd = released;
       sendFrame(Bytes.EMPTY);
     }
@@ -123,13 +144,20 @@ final class LinkSender {
               receiver.partition(), ack.received(), channel.name(), epochStart));
       return;
     }
-    if (ack.serialNumber() <= lastSerialNumber) {
+    if (ack.serialNumber() <= lastSerialNumber || state == State.FINAL) {
       return;
     }
     lastSerialNumber = ack.serialNumber();
     unansweredProbeCount = 0;
     creditLimit = ack.creditLimit();
     buffer.discardBelow(ack.committed());
+    if (ack.kind() == AckFrame.Kind.FINAL) {
+      markFinal();
+    }
+    if (state != State.OPEN) {
+      rewindTo(buffer.getStart());
+      return;
+    }
     long firstMissing = Math.max(ack.received(), buffer.getStart());
     if (ack.kind() == AckFrame.Kind.RESEND || firstMissing > sent) {
       rewindTo(firstMissing);
@@ -141,7 +169,7 @@ final class LinkSender {
   /** Frames in flight on a failed connection are lost, so the next probe is brought forward. */
   void onDisconnect(Peer peer) {
     boolean isAffected = location != null && location.address().equals(peer);
-    if (isAffected && buffer.getStart() < released && unansweredProbeCount == 0) {
+    if (isAffected && hasBacklog() && unansweredProbeCount == 0) {
       scheduleProbe(RECONNECT_DELAY_NANOS);
     }
   }
@@ -165,8 +193,24 @@ final class LinkSender {
     reportedBacklogEnd = sequence;
   }
 
+  private void markFinal() {
+    state = State.FINAL;
+    probeDeadlineNanos = DeadlineTimer.NEVER;
+    unansweredProbeCount = 0;
+  }
+
+  private boolean hasBacklog() {
+    return buffer.getStart() < released && state != State.FINAL;
+  }
+
   private void sendBacklog() {
-    if (location == null || buffer.getStart() == released) {
+    if (location == null || !hasBacklog()) {
+      return;
+    }
+    if (state == State.CLOSING) {
+      rewindTo(buffer.getStart());
+      sendFrame(Bytes.EMPTY);
+      scheduleProbe(REPLY_TIMEOUT_NANOS);
       return;
     }
     while (sent < released) {

@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.channel;
 
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.protocol.route.JobRoutes.Owner;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireReader;
@@ -8,21 +9,25 @@ import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The sending end of a channel in one task. Emitted records become part of the next checkpoint, are
  * released to the receivers when it is durable, and are retained until they are acknowledged.
+ * Receivers are selected by their index in {@link #getReceiverMap}.
  */
 public final class OutboundChannel implements CheckpointParticipant {
   private static final long MIN_PROBE_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -48,12 +53,21 @@ public final class OutboundChannel implements CheckpointParticipant {
   private final ChannelMetrics metrics;
   private final BufferLimit limit;
   private final DeadlineTimer probeTimer;
-  private final @Nullable Link[] linksByPartition;
-  private final List<Link> links = new ArrayList<>();
+  private final ReceiverMap receiverMap;
+  private final Map<Integer, Link> linksByPartition = new LinkedHashMap<>();
+  private final Collection<Link> links = linksByPartition.values();
   private final Deque<OutputBatch> sealedBatches = new ArrayDeque<>();
 
   private final Map<Integer, Long> reroutedEnds = new HashMap<>();
-  private List<Owner> receivers = List.of();
+
+  /** Completes when the tasks that this one replaces have had their output acknowledged. */
+  private CompletableFuture<Void> ancestorsDelivered = CompletableFuture.completedFuture(null);
+
+  /** Caches {@link #linksByPartition} for the record path. */
+  private @Nullable Link[] linksByIndex;
+
+  private RangeMap latestMap;
+  private Map<Integer, Owner> receivers = Map.of();
   private OutputBatch openBatch = new OutputBatch();
   private long openBatchBytes;
   private long retainedBytes;
@@ -62,7 +76,7 @@ public final class OutboundChannel implements CheckpointParticipant {
   private int pendingFlushCount;
   private boolean areAcknowledgmentsDue;
   private boolean isUnkeyed;
-  private int unkeyedPartition;
+  private int unkeyedIndex;
   private int unkeyedRunRemainder;
   private int consecutiveRunCount;
 
@@ -71,24 +85,34 @@ public final class OutboundChannel implements CheckpointParticipant {
       ChannelContext context,
       Peer localAddress,
       ChannelMetrics metrics,
-      BufferLimit limit) {
+      BufferLimit limit,
+      RangeMap map) {
     this.channel = channel;
     this.context = context;
     this.localAddress = localAddress;
     this.metrics = metrics;
     this.limit = limit;
     probeTimer = new DeadlineTimer(context.getLoop(), this::probeLinks);
-    linksByPartition = new Link[channel.receiverCount()];
-    unkeyedPartition = context.getTaskId().partition() % channel.receiverCount();
+    receiverMap = new ReceiverMap(map, channel.initialReceiverCount());
+    latestMap = map;
+    resetIndexes();
   }
 
   public ChannelDescriptor getDescriptor() {
     return channel;
   }
 
-  /** Copies one encoded record for the receiver {@code partition}. It never refuses. */
-  public void write(int partition, byte[] array, int offset, int length) {
-    int size = getLink(partition).output().writeRecord(array, offset, length, openBatch);
+  /**
+   * Returns the map by which records are routed. It changes only in a restore or {@link
+   * #tryReroute}.
+   */
+  public RangeMap getReceiverMap() {
+    return receiverMap.getMap();
+  }
+
+  /** Copies one encoded record for the receiver at {@code index}. It never refuses. */
+  public void write(int index, byte[] array, int offset, int length) {
+    int size = getLinkAt(index).output().writeRecord(array, offset, length, openBatch);
     openBatchBytes += size;
     retainedBytes += size;
     uncountedRecords++;
@@ -100,7 +124,7 @@ public final class OutboundChannel implements CheckpointParticipant {
       startUnkeyedRun();
     }
     unkeyedRunRemainder -= length + 1;
-    write(unkeyedPartition, array, offset, length);
+    write(unkeyedIndex, array, offset, length);
   }
 
   /** Returns false while the inputs that feed this channel must pause. */
@@ -130,17 +154,69 @@ public final class OutboundChannel implements CheckpointParticipant {
             getLimitBytes(),
             slowest.partition(),
             slowest.getRetainedBytes(),
-            slowest.sender().isResponsive() ? "is slow or stalled" : "does not answer"));
+            describeDelay(slowest)));
+  }
+
+  /** Sets the receiving group's map, which {@link #tryReroute} adopts. */
+  public void setLatestMap(RangeMap map) {
+    latestMap = map;
   }
 
   /** Sets the owners of the receiving tasks, by partition. A new epoch starts a replay at once. */
-  public void setReceivers(List<Owner> locations) {
+  public void setReceivers(Map<Integer, Owner> locations) {
     receivers = locations;
-    links.forEach(link -> link.sender().setLocation(locations.get(link.partition())));
+    links.forEach(this::locateReceiver);
+  }
+
+  /** Sends nothing until {@code delivered} completes, so that each key keeps its order. */
+  public void holdOutputUntil(CompletableFuture<Void> delivered) {
+    ancestorsDelivered = delivered;
+    delivered.thenRun(() -> links.forEach(this::locateReceiver));
+  }
+
+  /** Returns whether no epoch will ask {@code partitions}, which map {@code version} lacks. */
+  public boolean hasRerouted(long version, List<Integer> partitions) {
+    return latestMap.version() >= version && partitions.stream().noneMatch(receiverMap::mayUse);
+  }
+
+  public boolean isRerouteDue() {
+    return latestMap.version() > receiverMap.getMap().version();
+  }
+
+  /**
+   * Adopts the receivers' latest map, if the final positions of all replaced receivers are known,
+   * and moves their unprocessed records to their successors. The next checkpoint releases those.
+   */
+  public boolean tryReroute(RecordInspector inspector) {
+    RangeMap oldMap = receiverMap.getMap();
+    List<Link> closedLinks = listLinksOutside(latestMap);
+    if (closedLinks.stream().filter(link -> link.sender().tryClose()).count()
+        < closedLinks.size()) {
+      return false;
+    }
+    links.forEach(link -> link.output().sealChunk(openBatch));
+    closedLinks.forEach(this::removeLink);
+    receiverMap.adoptMap(latestMap);
+    resetIndexes();
+    for (Link link : closedLinks) {
+      moveSuffix(
+          link,
+          new SuffixSplitter(
+              channel.routing(), inspector, oldMap.getRange(link.partition()), latestMap));
+    }
+    completeBatches();
+    context.requestCheckpoint();
+    return true;
   }
 
   public void onAck(AckFrame ack) {
-    Link link = getLink(ack.header().receiver().partition());
+    Link link = linksByPartition.get(ack.header().receiver().partition());
+    if (link == null) {
+      if (receiverMap.getMap().findEntry(ack.header().receiver().partition()).isEmpty()) {
+        return;
+      }
+      link = getLink(ack.header().receiver().partition());
+    }
     long previousStart = link.getBuffer().getStart();
     link.sender().onAck(ack);
     retainedBytes -= link.getBuffer().getStart() - previousStart;
@@ -182,13 +258,14 @@ public final class OutboundChannel implements CheckpointParticipant {
   public CompletableFuture<Void> releaseWithoutCheckpoint() {
     // The upstream task retains its output until these records are acknowledged.
     sealBatch(/* isAckUrgent= */ true).run();
+    receiverMap.prepareCommit().run();
     return awaitAcknowledgment();
   }
 
   @Override
   public boolean hasChanges() {
     // Acknowledged positions only shorten a replay, so they wait for a section with records.
-    return openBatchBytes > 0 || areAcknowledgmentsDue;
+    return openBatchBytes > 0 || areAcknowledgmentsDue || receiverMap.hasChanges();
   }
 
   @Override
@@ -196,8 +273,14 @@ public final class OutboundChannel implements CheckpointParticipant {
     areAcknowledgmentsDue = false;
     Runnable release = sealBatch(retainedBytes > getLimitBytes() / 2);
     List<Bytes> parts = WireWriter.collectParts(this::writeLinks);
+    Runnable commitMap = receiverMap.prepareCommit();
     metrics.checkpointBytes.add(Bytes.sumLengths(parts));
-    return new CheckpointSection(parts, release);
+    return new CheckpointSection(
+        parts,
+        () -> {
+          commitMap.run();
+          release.run();
+        });
   }
 
   private long getLimitBytes() {
@@ -208,6 +291,7 @@ public final class OutboundChannel implements CheckpointParticipant {
   private void writeLinks(WireWriter writer) {
     long snapshotBudget = SNAPSHOT_BYTES_PER_SECTION;
     isSnapshotComplete = true;
+    receiverMap.writeMap(writer);
     for (Link link : links) {
       if (!link.output().isCheckpointCurrent()) {
         writer.writeVarInt(link.partition());
@@ -220,8 +304,18 @@ public final class OutboundChannel implements CheckpointParticipant {
   @Override
   public void restoreSection(Bytes section) {
     WireReader reader = new WireReader(section);
+    receiverMap.beginRestore();
     while (reader.hasRemaining()) {
-      getLink(reader.readVarInt()).output().restoreCheckpoint(reader, openBatch);
+      int partition = reader.readVarInt();
+      if (partition == ReceiverMap.SECTION_TAG) {
+        receiverMap.restoreMap(reader);
+        for (Link link : listLinksOutside(receiverMap.getMap())) {
+          removeLink(link);
+          link.getBuffer().discardBelow(link.getBuffer().getEnd());
+        }
+      } else {
+        getLink(partition).output().restoreCheckpoint(reader, openBatch);
+      }
     }
   }
 
@@ -239,6 +333,7 @@ public final class OutboundChannel implements CheckpointParticipant {
       retainedBytes += link.getRetainedBytes();
     }
     limit.setUsedBytes(retainedBytes);
+    resetIndexes();
     startBatch();
     completeBatches();
   }
@@ -246,6 +341,7 @@ public final class OutboundChannel implements CheckpointParticipant {
   @Override
   public void beginSnapshot() {
     isSnapshotComplete = false;
+    receiverMap.beginSnapshot();
     links.forEach(link -> link.output().beginSnapshot());
   }
 
@@ -259,18 +355,21 @@ public final class OutboundChannel implements CheckpointParticipant {
     if (openBatchBytes == 0) {
       return () -> {};
     }
-    long[] ends = new long[links.size()];
+    Link[] sealedLinks = links.toArray(Link[]::new);
+    long[] ends = new long[sealedLinks.length];
     for (int index = 0; index < ends.length; index++) {
-      links.get(index).output().sealChunk(openBatch);
-      ends[index] = links.get(index).getBuffer().getEnd();
+      sealedLinks[index].output().sealChunk(openBatch);
+      ends[index] = sealedLinks[index].getBuffer().getEnd();
     }
     startBatch();
     return () -> {
       for (int index = 0; index < ends.length; index++) {
-        if (ends[index] > links.get(index).sender().getReleased()) {
-          releaseRecords(links.get(index), ends[index], isAckUrgent || pendingFlushCount > 0);
+        if (ends[index] > sealedLinks[index].sender().getReleased()) {
+          releaseRecords(sealedLinks[index], ends[index], isAckUrgent || pendingFlushCount > 0);
         }
       }
+      // Rerouted records keep their batches, so this one may have none.
+      completeBatches();
     };
   }
 
@@ -291,10 +390,12 @@ public final class OutboundChannel implements CheckpointParticipant {
     uncountedRecords = 0;
   }
 
-  /** Completes when everything emitted so far is acknowledged. */
+  /** Completes when everything that this task and its ancestors have emitted is acknowledged. */
   public CompletableFuture<Void> awaitAcknowledgment() {
     OutputBatch last = openBatchBytes > 0 ? openBatch : sealedBatches.peekLast();
-    return last == null ? CompletableFuture.completedFuture(null) : last.acknowledged;
+    return last == null
+        ? ancestorsDelivered
+        : ancestorsDelivered.thenCompose(unused -> last.acknowledged);
   }
 
   private void completeBatches() {
@@ -320,7 +421,7 @@ public final class OutboundChannel implements CheckpointParticipant {
    * moves twice, since receivers that are only slow would pass it around forever.
    */
   private void rerouteReleased(Link silent) {
-    Link target = chooseReceiver();
+    Link target = getLinkAt(chooseReceiver());
     long released = silent.sender().getReleased();
     if (!target.sender().isResponsive()
         || silent.getBuffer().getStart() == released
@@ -341,51 +442,116 @@ public final class OutboundChannel implements CheckpointParticipant {
     context.requestCheckpoint();
   }
 
-  /** Returns the next receiver in turn that has no backlog, or else the one with the least. */
-  private Link chooseReceiver() {
-    Link best = getLink(unkeyedPartition);
+  /** Returns the index of the next receiver without a backlog, or else of that with the least. */
+  private int chooseReceiver() {
+    int bestIndex = unkeyedIndex;
     long leastUnsentBytes = Long.MAX_VALUE;
-    for (int step = 1; step <= linksByPartition.length && leastUnsentBytes > 0; step++) {
-      Link link = getLink((unkeyedPartition + step) % linksByPartition.length);
-      if (link.sender().isResponsive() && link.sender().getUnsentBytes() < leastUnsentBytes) {
-        best = link;
-        leastUnsentBytes = link.sender().getUnsentBytes();
+    for (int step = 1; step <= linksByIndex.length && leastUnsentBytes > 0; step++) {
+      int index = (unkeyedIndex + step) % linksByIndex.length;
+      LinkSender sender = getLinkAt(index).sender();
+      if (sender.isResponsive() && sender.getUnsentBytes() < leastUnsentBytes) {
+        bestIndex = index;
+        leastUnsentBytes = sender.getUnsentBytes();
       }
     }
-    return best;
+    return bestIndex;
   }
 
   private void startUnkeyedRun() {
     isUnkeyed = true;
     unkeyedRunRemainder = UNKEYED_RUN_BYTES;
-    Link link = getLink(unkeyedPartition);
+    Link link = getLinkAt(unkeyedIndex);
     int weight = isLocal(link) ? link.weight().getWeight(context.getLoop().nowNanos()) : 1;
     if (++consecutiveRunCount >= weight) {
       consecutiveRunCount = 0;
-      unkeyedPartition = chooseReceiver().partition();
+      unkeyedIndex = chooseReceiver();
+    }
+  }
+
+  /** Each part keeps the batch of its chunk, which therefore stays unacknowledged. */
+  private void moveSuffix(Link closed, SuffixSplitter splitter) {
+    ReplayBuffer buffer = closed.getBuffer();
+    retainedBytes -= closed.getRetainedBytes();
+    for (ReplayBuffer.Chunk chunk : buffer.getChunksFrom(0)) {
+      int offset = (int) Math.max(0, buffer.getStart() - chunk.sequence());
+      splitter
+          .splitRecords(chunk.records().slice(offset, chunk.records().length() - offset))
+          .forEach((index, records) -> appendRerouted(index, records, chunk.batch()));
+    }
+    buffer.discardBelow(buffer.getEnd());
+  }
+
+  private void appendRerouted(int index, Bytes records, OutputBatch batch) {
+    if (index == SuffixSplitter.ANY_INDEX) {
+      unkeyedIndex = chooseReceiver();
+    }
+    getLinkAt(index == SuffixSplitter.ANY_INDEX ? unkeyedIndex : index)
+        .getBuffer()
+        .append(records, batch);
+    openBatchBytes += records.length();
+    retainedBytes += records.length();
+    metrics.reroutedBytes.add(records.length());
+  }
+
+  private List<Link> listLinksOutside(RangeMap map) {
+    Set<Integer> partitions =
+        map.entries().stream().map(RangeMap.Entry::partition).collect(Collectors.toSet());
+    return links.stream().filter(link -> !partitions.contains(link.partition())).toList();
+  }
+
+  private void removeLink(Link link) {
+    linksByPartition.remove(link.partition());
+    reroutedEnds.remove(link.partition());
+  }
+
+  private void resetIndexes() {
+    linksByIndex = new Link[receiverMap.getMap().entries().size()];
+    unkeyedIndex = context.getTaskId().partition() % linksByIndex.length;
+  }
+
+  private String describeDelay(Link link) {
+    if (isHeld()) {
+      return "must first get the output of the task that this one replaces";
+    }
+    return link.sender().isResponsive() ? "is slow or stalled" : "does not answer";
+  }
+
+  private boolean isHeld() {
+    return channel.isOrdered() && !ancestorsDelivered.isDone();
+  }
+
+  private void locateReceiver(Link link) {
+    Owner owner = receivers.get(link.partition());
+    if (owner != null && !isHeld()) {
+      link.sender().setLocation(owner);
     }
   }
 
   private boolean isLocal(Link link) {
-    return !receivers.isEmpty() && receivers.get(link.partition()).address().equals(localAddress);
+    Owner owner = receivers.get(link.partition());
+    return owner != null && owner.address().equals(localAddress);
+  }
+
+  private Link getLinkAt(int index) {
+    Link link = linksByIndex[index];
+    if (link == null) {
+      link = getLink(receiverMap.getMap().entries().get(index).partition());
+      linksByIndex[index] = link;
+    }
+    return link;
   }
 
   private Link getLink(int partition) {
-    Link link = linksByPartition[partition];
-    return link != null ? link : createLink(partition);
+    return linksByPartition.computeIfAbsent(partition, this::createLink);
   }
 
   private Link createLink(int partition) {
     LinkOutput output = new LinkOutput();
     LinkSender sender =
         new LinkSender(channel, context, metrics, probeTimer, partition, output.getBuffer());
-    if (!receivers.isEmpty()) {
-      sender.setLocation(receivers.get(partition));
-    }
-    LocalWeight weight = new LocalWeight(MAX_LOCAL_WEIGHT_PER_RECEIVER * channel.receiverCount());
+    LocalWeight weight = new LocalWeight(MAX_LOCAL_WEIGHT_PER_RECEIVER * linksByIndex.length);
     Link link = new Link(partition, output, sender, weight);
-    linksByPartition[partition] = link;
-    links.add(link);
+    locateReceiver(link);
     return link;
   }
 }

@@ -24,6 +24,30 @@ public final class CheckpointReplay {
     decoder = new CheckpointDecoder(this::applySection, replayedCosts);
   }
 
+  /** Finds out whether {@code source} has the last checkpoint of a snapshot pass. */
+  public static CompletableFuture<Boolean> containsSnapshot(RestoreSource source) {
+    return findSnapshotEnd(source, 0);
+  }
+
+  private static CompletableFuture<Boolean> findSnapshotEnd(RestoreSource source, long fromIndex) {
+    return source
+        .readPage(fromIndex)
+        .thenCompose(
+            page -> {
+              boolean isFound =
+                  page.stream()
+                      .flatMap(present -> present.entries().stream())
+                      .map(CheckpointFragment::decode)
+                      .anyMatch(
+                          fragment ->
+                              fragment.hasFlag(CheckpointFragment.LAST)
+                                  && fragment.hasFlag(CheckpointFragment.ENDS_SNAPSHOT));
+              return isFound || page.isEmpty()
+                  ? CompletableFuture.completedFuture(isFound)
+                  : findSnapshotEnd(source, page.get().getNextIndex());
+            });
+  }
+
   /** Applies the rest of {@code source}. Another source of the same log may then continue. */
   public CompletableFuture<Void> replaySource(RestoreSource source) {
     CompletableFuture<Void> result = new CompletableFuture<>();

@@ -30,6 +30,7 @@ public final class Checkpointer implements Committer {
 
   private boolean isSnapshotRequested;
   private boolean isInSnapshotPass;
+  private boolean areSnapshotsDisabled;
 
   /** Stays true if a participant has failed after others wrote sections that the log lacks. */
   private boolean hasUnloggedSections;
@@ -80,6 +81,13 @@ public final class Checkpointer implements Committer {
     isSnapshotRequested = true;
   }
 
+  /** Keeps every section that the log has, also those of participants that are removed. */
+  public void disableSnapshots() {
+    areSnapshotsDisabled = true;
+    isSnapshotRequested = false;
+    isInSnapshotPass = false;
+  }
+
   /** Writes one whole snapshot pass, which supersedes all that the log holds. */
   public CompletableFuture<Void> writeSnapshot() {
     requestSnapshot();
@@ -100,7 +108,7 @@ public final class Checkpointer implements Committer {
   @Override
   public boolean hasChanges() {
     for (CheckpointParticipant participant : participants.values()) {
-      if (participant.hasChanges() || participant.isSnapshotNeeded()) {
+      if (participant.hasChanges() || (participant.isSnapshotNeeded() && !areSnapshotsDisabled)) {
         return true;
       }
     }
@@ -133,6 +141,7 @@ public final class Checkpointer implements Committer {
   public CompletableFuture<Void> commit() {
     int flags = 0;
     if (!isInSnapshotPass
+        && !areSnapshotsDisabled
         && (snapshotPolicy.isSnapshotDue()
             || participants.values().stream().anyMatch(CheckpointParticipant::isSnapshotNeeded))) {
       flags |= CheckpointFragment.BEGINS_SNAPSHOT;

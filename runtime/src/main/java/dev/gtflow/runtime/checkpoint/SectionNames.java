@@ -4,6 +4,7 @@ package dev.gtflow.runtime.checkpoint;
 public final class SectionNames {
   public static final String KEYED_STATE = "chain";
   public static final String SOURCE_SAMPLE_PREFIX = "samples/";
+  public static final String SINK_PREFIX = "sink/";
   public static final String INBOUND_CHANNEL_PREFIX = "in/";
   public static final String OUTBOUND_CHANNEL_PREFIX = "out/";
 

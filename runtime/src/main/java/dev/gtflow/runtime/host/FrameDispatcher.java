@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.host;
 
 import dev.gtflow.protocol.cluster.TaskAssignment;
+import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.net.Peer;
@@ -65,8 +66,10 @@ final class FrameDispatcher {
       return;
     }
     TaskHandle receiver = findTask(header.receiver(), header.receiverEpoch());
-    if (receiver == null) {
-      holdEarlyFrame(new EarlyFrame(sender, frame));
+    if (receiver == null || services.cluster().findAssignment(header.sender()).isEmpty()) {
+      if (!hasEnded(header.sender()) && !hasEnded(header.receiver())) {
+        holdEarlyFrame(new EarlyFrame(sender, frame));
+      }
       return;
     }
     boolean isBatched = frame.isDeferrable() && receiver.getSpec().isCheckpointed();
@@ -87,6 +90,16 @@ final class FrameDispatcher {
     if (handle != null && handle.getSpec().epoch() < rejection.currentEpoch()) {
       handle.stop(peer + " knows of epoch " + rejection.currentEpoch());
     }
+  }
+
+  private boolean hasEnded(TaskId task) {
+    return services
+        .cluster()
+        .findJob(task.jobId())
+        .flatMap(job -> job.findGroup(task.groupId()))
+        .flatMap(TaskGroup::changedLayout)
+        .filter(layout -> layout.hasEnded(task.partition()))
+        .isPresent();
   }
 
   private @Nullable TaskHandle findTask(TaskId task, long epoch) {

@@ -10,14 +10,18 @@ import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.range.HashRange;
+import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.runtime.chain.KeyImage;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.node.OwnerCalls;
 import dev.gtflow.runtime.node.TaskErrors;
 import dev.gtflow.runtime.task.DrainTask;
 import dev.gtflow.runtime.task.Task;
+import dev.gtflow.runtime.task.TaskLoop;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -84,38 +88,65 @@ final class JobFlusher {
     Stream<Integer> chainGroupIds = plan.chains().stream().map(ChainPlan::groupId);
     CompletableFuture<Void> flushed = CompletableFuture.completedFuture(null);
     for (int groupId : Stream.concat(relayGroupIds, chainGroupIds).toList()) {
-      flushed = flushed.thenCompose(ignored -> flushGroup(flush, job, groupId));
+      flushed =
+          flushed.thenCompose(ignored -> flushRange(flush, job.id(), groupId, HashRange.FULL));
     }
     flushed.thenRun(() -> flush.result().complete(null));
     return flush.result();
   }
 
-  private CompletableFuture<Void> flushGroup(Flush flush, JobInfo job, int groupId) {
-    return CompletableFuture.allOf(
-        job.listTasks().stream()
-            .filter(task -> task.groupId() == groupId)
-            .map(task -> flushTask(flush, task))
-            .toArray(CompletableFuture<?>[]::new));
+  private CompletableFuture<Void> flushRange(
+      Flush flush, long jobId, int groupId, HashRange range) {
+    Optional<RangeMap> map = findRangeMap(jobId, groupId);
+    if (map.isEmpty()) {
+      flush
+          .result()
+          .completeExceptionally(
+              new RequestException(TaskErrors.TASK_NOT_PROCESSING, "the job has changed"));
+      return flush.result();
+    }
+    return TaskLoop.awaitAll(
+        map.get().listOverlaps(range),
+        partition ->
+            flushTask(flush, new TaskId(jobId, groupId, partition), map.get().getRange(partition)));
   }
 
-  /** A failure ends the whole flush at once, and with it the retries for other tasks. */
-  private CompletableFuture<TaskFlushed> flushTask(Flush flush, TaskId task) {
-    // A task without an owner may have been deleted or repartitioned; the caller must check.
-    BooleanSupplier mayRetry =
+  /**
+   * A failure ends the whole flush at once, and with it the retries for other tasks. If a split or
+   * merge replaces the task, the flush of its children covers its output.
+   */
+  private CompletableFuture<Void> flushTask(Flush flush, TaskId task, HashRange range) {
+    BooleanSupplier isRouted =
         () ->
-            !flush.result().isDone()
-                && getRemainingNanos(flush) > 0
-                && services.cluster().findOwner(task).isPresent();
-    return OwnerCalls.callOwner(services, task, mayRetry, owner -> requestFlush(flush, task, owner))
-        .whenComplete(
-            (response, failure) -> {
-              if (failure != null) {
-                flush
-                    .result()
-                    .completeExceptionally(
-                        getRemainingNanos(flush) > 0 ? failure : createTimeoutError(task));
+            findRangeMap(task.jobId(), task.groupId())
+                .flatMap(map -> map.findEntry(task.partition()))
+                .isPresent();
+    BooleanSupplier isActive = () -> !flush.result().isDone() && getRemainingNanos(flush) > 0;
+    return OwnerCalls.callOwner(
+            services,
+            task,
+            () -> isActive.getAsBoolean() && isRouted.getAsBoolean(),
+            owner -> requestFlush(flush, task, owner))
+        .thenRun(() -> {})
+        .exceptionallyCompose(
+            failure -> {
+              if (isActive.getAsBoolean() && !isRouted.getAsBoolean()) {
+                return flushRange(flush, task.jobId(), task.groupId(), range);
               }
+              flush
+                  .result()
+                  .completeExceptionally(
+                      getRemainingNanos(flush) > 0 ? failure : createTimeoutError(task));
+              return flush.result();
             });
+  }
+
+  private Optional<RangeMap> findRangeMap(long jobId, int groupId) {
+    return services
+        .cluster()
+        .findJob(jobId)
+        .flatMap(job -> job.findGroup(groupId))
+        .map(TaskGroup::getRangeMap);
   }
 
   private CompletableFuture<TaskFlushed> requestFlush(Flush flush, TaskId task, NodeInfo owner) {

@@ -72,6 +72,16 @@ final class LocalTasks implements TaskRouter {
     return handle == null || handle.isStopped() ? null : handle;
   }
 
+  /** Throws a transient failure unless this node runs {@code task}. */
+  TaskHandle getLive(TaskId task) {
+    TaskHandle handle = findLive(task);
+    if (handle == null) {
+      throw TaskErrors.createUnavailableError(task, "does not run on this node");
+    }
+    blockedTasks.replaceIfBlocked(handle);
+    return handle;
+  }
+
   /** Runs {@code request} on the task's loop; see {@link TaskRouter#call}. */
   <R> CompletableFuture<R> callTask(TaskId task, Function<Task, CompletableFuture<R>> request) {
     TaskHandle handle = findLive(task);

@@ -85,7 +85,10 @@ final class LogFollower {
     StateTransfer.fetchPage(
             services,
             new ReadCheckpoints(
-                spec.id(), spec.epoch() - 1, /* isImport= */ !spec.isRetired(), nextIndex),
+                spec.id(),
+                spec.epoch() - 1,
+                spec.isRetired() ? StateTransfer.Purpose.COPY : StateTransfer.Purpose.IMPORT,
+                nextIndex),
             () -> !isStopped && loop.nowNanos() < deadlineNanos)
         // A future would swallow an exception of the handlers.
         .whenComplete(

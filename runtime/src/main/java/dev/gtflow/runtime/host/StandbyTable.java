@@ -97,7 +97,7 @@ final class StandbyTable {
     for (JobInfo job : cluster.getJobs()) {
       job.groups().stream()
           .filter(group -> group.kind() == TaskGroup.Kind.CHAIN)
-          .flatMap(group -> group.listTasks(job.id()).stream())
+          .flatMap(group -> group.listRoutedTasks(job.id()).stream())
           .flatMap(task -> cluster.findAssignment(task).stream())
           .filter(owner -> includesAllTasks || shouldCopyLargeState(owner))
           .filter(this::isHotStandbyLocal)
@@ -153,6 +153,8 @@ final class StandbyTable {
       specFactory
           .apply(task, ownerEpoch + 1)
           .filter(spec -> spec.job().state() == JobState.RUNNING && spec.isCheckpointed())
+          // A child may yet discard its log, and a closed parent has no state.
+          .filter(spec -> spec.listUnimportedParents().isEmpty() && !spec.isClosed())
           .map(standbyFactory)
           .ifPresent(this::addStandby);
     }

@@ -11,31 +11,41 @@ import dev.gtflow.runtime.checkpoint.CheckpointPage;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.node.OwnerCalls;
 import dev.gtflow.runtime.node.TaskErrors;
+import dev.gtflow.runtime.task.Milestone;
 import dev.gtflow.storage.Log;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Lets other nodes read a task's durable checkpoints through its owner: the new tasks of a
- * repartitioning, and a {@link Standby}. A reader continues at the same index after a failover.
- * Main loop only.
+ * Lets other nodes read a task's durable checkpoints through its owner: the tasks that replace it,
+ * and a {@link Standby}. A reader continues at the same index after a failover. Main loop only.
  */
 final class StateTransfer {
   private static final int READ_BYTES = 1 << 20;
   private static final long FIRST_CALL_TIMEOUT_NANOS = SECONDS.toNanos(1);
   private static final long MAX_CALL_TIMEOUT_NANOS = SECONDS.toNanos(8);
 
+  /** What a reader needs of the task. */
+  enum Purpose {
+    /** Whatever its log holds. */
+    COPY,
+    /**
+     * The state, which a retired task discards once it has passed it on. An importing task whose
+     * node has not yet seen the end of its repartitioning can still commit.
+     */
+    IMPORT,
+    /** The state after the final checkpoint of a split or merge. */
+    FINAL_STATE
+  }
+
   /**
    * Reads a page.
    *
    * @param minEpoch excludes an owner that has not yet become read-only
-   * @param isImport excludes a task that discards the state which it has passed on. An importing
-   *     task whose node has not yet seen the end of its repartitioning can still commit.
    */
   @MessageType(id = 390)
-  record ReadCheckpoints(TaskId task, long minEpoch, boolean isImport, long fromIndex)
+  record ReadCheckpoints(TaskId task, long minEpoch, Purpose purpose, long fromIndex)
       implements Message {}
 
   private StateTransfer() {}
@@ -46,15 +56,24 @@ final class StateTransfer {
         .serve(
             ReadCheckpoints.class,
             Permission.NODE,
-            (peer, request) -> readPage(tasks.findLive(request.task()), request));
+            (peer, request) -> serveRead(tasks.getLive(request.task()), request));
+  }
+
+  private static CompletableFuture<CheckpointPage> serveRead(
+      TaskHandle task, ReadCheckpoints request) {
+    return request.purpose() == Purpose.FINAL_STATE
+        ? task.getMilestones()
+            .awaitMilestone(Milestone.FINAL)
+            .thenCompose(reached -> readPage(task, request))
+        : readPage(task, request);
   }
 
   private static CompletableFuture<CheckpointPage> readPage(
-      @Nullable TaskHandle task, ReadCheckpoints request) {
+      TaskHandle task, ReadCheckpoints request) {
     Log log =
-        task == null
+        task.isStopped()
                 || task.getSpec().epoch() < request.minEpoch()
-                || (request.isImport() && task.getSpec().hasPassedOnState())
+                || (request.purpose() == Purpose.IMPORT && task.getSpec().hasPassedOnState())
             ? null
             : task.findCheckpointLog();
     if (log == null) {

@@ -1,8 +1,8 @@
 package dev.gtflow.runtime.host;
 
-import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.internal.plan.LoadedJob;
+import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.TaskId;
@@ -11,16 +11,18 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.route.JobRoutes.Owner;
 import dev.gtflow.runtime.monitor.TaskMonitor;
+import dev.gtflow.runtime.monitor.TaskState;
 import dev.gtflow.runtime.monitor.TaskStatus;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.node.TaskErrors;
 import dev.gtflow.runtime.spec.TaskPhase;
 import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.StateMemory;
+import dev.gtflow.runtime.task.Milestone;
 import dev.gtflow.runtime.task.Task;
 import dev.gtflow.runtime.task.TaskContext;
 import dev.gtflow.storage.Log;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,13 +54,14 @@ final class TaskHandle {
   private final TaskMailbox mailbox;
   private final TaskResources resources;
   private final Map<Long, CompletableFuture<?>> pendingCalls = new LinkedHashMap<>();
-  private final Map<Integer, List<Owner>> receiversByGroup = new TreeMap<>();
+  private final Map<Integer, Map<Integer, Owner>> receiversByGroup = new TreeMap<>();
   private State state = State.UNASSIGNED;
   private CompletableFuture<Void> closed = new CompletableFuture<>();
   private LongSupplier buildNanos = () -> 0;
   private boolean hasCode;
   private boolean isSuspended;
   private long nextCallId;
+  private long layoutRevisionSum;
   private TaskPhase phase;
   private @Nullable String stopReason;
 
@@ -74,6 +77,7 @@ final class TaskHandle {
     this.services = services;
     this.stateMemory = stateMemory;
     phase = TaskPhase.of(services.cluster().findJob(spec.id().jobId()).orElseThrow());
+    layoutRevisionSum = spec.job().sumLayoutRevisions();
     mailbox = new TaskMailbox(services.getMainLoop(), ticks, spec.settings().wakeUpBytes());
     resources = new TaskResources(spec, services, mailbox, replayLimiter, follower, this::stop);
     task = new Task(spec, phase, services, resources, stateMemory);
@@ -90,6 +94,22 @@ final class TaskHandle {
 
   TaskMonitor getMonitor() {
     return task.getMonitor();
+  }
+
+  Milestones getMilestones() {
+    return resources.getMilestones();
+  }
+
+  /** Like {@link Milestones#awaitMilestone}, but fails permanently if the task is suspended. */
+  CompletableFuture<Void> awaitMilestone(Milestone milestone) {
+    CompletableFuture<Void> reached = getMilestones().awaitMilestone(milestone);
+    TaskStatus status = getStatus();
+    if (!reached.isDone() && status.state() == TaskState.SUSPENDED) {
+      throw new RequestException(
+          TaskErrors.TASK_NOT_PROCESSING,
+          "task " + spec.id() + " is suspended: " + status.stallCause().orElse(""));
+    }
+    return reached;
   }
 
   NodeServices getServices() {
@@ -230,12 +250,21 @@ final class TaskHandle {
     mailbox.setLatencyBudget(budget);
   }
 
+  /** Tells the task of splits and merges. It bypasses the mailbox, so it precedes any input. */
+  void updateLayouts() {
+    JobInfo job = services.cluster().findJob(spec.id().jobId()).orElseThrow();
+    if (job.sumLayoutRevisions() != layoutRevisionSum) {
+      layoutRevisionSum = job.sumLayoutRevisions();
+      task.getLoop().execute(() -> task.setLayouts(job));
+    }
+  }
+
   /** Tells the task of each receiving group in which an owner has changed. */
   void updateReceivers() {
     for (ChannelPlan channel : isStopped() ? List.<ChannelPlan>of() : spec.getOutboundChannels()) {
       int groupId = channel.toGroupId();
-      List<Owner> locations = findLocations(spec.plan().getChain(groupId));
-      if (!locations.isEmpty() && !locations.equals(receiversByGroup.put(groupId, locations))) {
+      Map<Integer, Owner> locations = findLocations(groupId);
+      if (!locations.equals(receiversByGroup.put(groupId, locations))) {
         mailbox.add(
             () -> task.getChannels().setReceivers(groupId, locations), 0, /* isBatched= */ false);
       }
@@ -245,7 +274,7 @@ final class TaskHandle {
   void onDisconnect(Peer peer) {
     boolean isReceiver =
         receiversByGroup.values().stream()
-            .flatMap(List::stream)
+            .flatMap(owners -> owners.values().stream())
             .anyMatch(location -> location.address().equals(peer));
     if (isReceiver && !isStopped()) {
       offer(target -> target.getChannels().onDisconnect(peer), 0, /* isBatched= */ false);
@@ -268,21 +297,20 @@ final class TaskHandle {
     }
   }
 
-  /** Returns the owner of each partition, or nothing while one of them has never had an owner. */
-  private List<Owner> findLocations(ChainPlan chain) {
-    List<Owner> previous = receiversByGroup.get(chain.groupId());
-    List<Owner> locations = new ArrayList<>(chain.partitionCount());
-    for (int partition = 0; partition < chain.partitionCount(); partition++) {
-      TaskId receiver = new TaskId(spec.id().jobId(), chain.groupId(), partition);
-      Optional<Peer> address = services.cluster().findOwnerAddress(receiver);
-      if (address.isPresent()) {
-        long epoch = services.cluster().findAssignment(receiver).orElseThrow().epoch();
-        locations.add(new Owner(address.get(), epoch));
-      } else if (previous != null) {
-        locations.add(previous.get(partition));
-      } else {
-        return List.of();
-      }
+  /** Returns the present or last owner of each task that has had one, by partition. */
+  private Map<Integer, Owner> findLocations(int groupId) {
+    ClusterView cluster = services.cluster();
+    Map<Integer, Owner> previous = receiversByGroup.getOrDefault(groupId, Map.of());
+    Map<Integer, Owner> locations = new HashMap<>();
+    long jobId = spec.id().jobId();
+    for (TaskId receiver :
+        cluster.findJob(jobId).orElseThrow().getGroup(groupId).listTasks(jobId)) {
+      cluster
+          .findOwnerAddress(receiver)
+          .map(
+              address -> new Owner(address, cluster.findAssignment(receiver).orElseThrow().epoch()))
+          .or(() -> Optional.ofNullable(previous.get(receiver.partition())))
+          .ifPresent(owner -> locations.put(receiver.partition(), owner));
     }
     return locations;
   }

@@ -82,6 +82,7 @@ public final class TaskHost {
     RetiredRunTrimmer.serveRequests(services, tasks);
     new WaitingInputForwarder(services, tasks).start();
     StateTransfer.serveReads(services, tasks);
+    RangeChangeService.serveRequests(services, tasks);
     services
         .messenger()
         .serve(
@@ -180,6 +181,7 @@ public final class TaskHost {
     standbys.discardOutdatedStandbys();
     standbys.updateHotStandbys(hasHotStandbys);
     tasks.getAll().forEach(TaskHandle::updatePhase);
+    tasks.getAll().forEach(TaskHandle::updateLayouts);
     tasks.getAll().forEach(TaskHandle::updateReceivers);
     tasks
         .getAll()
@@ -230,7 +232,7 @@ public final class TaskHost {
     CheckpointSchedule schedule =
         CheckpointSchedule.computeSchedule(
             settings,
-            spec.plan().countTasks(),
+            spec.countChainTasks(),
             services.cluster().getServers().size(),
             stripeWidth,
             services.messenger().getRerouteNanos() > 0);

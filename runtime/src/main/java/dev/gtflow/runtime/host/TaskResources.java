@@ -17,6 +17,8 @@ import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.task.GetWatermark;
 import dev.gtflow.runtime.task.HostPort;
+import dev.gtflow.runtime.task.Milestone;
+import dev.gtflow.runtime.task.TaskLoop;
 import dev.gtflow.runtime.task.WatermarkAges;
 import dev.gtflow.storage.Log;
 import java.util.ArrayList;
@@ -38,11 +40,14 @@ final class TaskResources implements HostPort {
   private final TaskMailbox mailbox;
   private final ReplayLimiter replayLimiter;
   private final TaskGauges gauges;
+  private final TaskGauges chainGauges;
   private final AbortedCallReporter abortedCalls;
   private final Consumer<String> onOwnershipLost;
   private final List<LogId> logIds = new ArrayList<>();
   private final List<Log> openLogs = new ArrayList<>();
   private final Map<LogId, CompletableFuture<Log>> stateLogs = new HashMap<>();
+  private final Map<TaskId, ParentLog> parentLogs = new HashMap<>();
+  private final Milestones milestones;
 
   /** Present if the task started as a {@link Standby}. */
   private final @Nullable LogFollower follower;
@@ -74,6 +79,8 @@ final class TaskResources implements HostPort {
     this.onOwnershipLost = onOwnershipLost;
     mainLoop = services.getMainLoop();
     gauges = new TaskGauges(services.metrics(), spec);
+    chainGauges = new TaskGauges(services.metrics(), spec);
+    milestones = new Milestones(mainLoop, spec.id());
     abortedCalls = new AbortedCallReporter(spec, services);
   }
 
@@ -91,7 +98,9 @@ final class TaskResources implements HostPort {
     replayPermit.cancel();
     stopExpectingInput();
     openLogs.forEach(Log::close);
+    parentLogs.clear();
     gauges.removeGauges();
+    chainGauges.removeGauges();
     abortedCalls.recordStop();
   }
 
@@ -101,6 +110,10 @@ final class TaskResources implements HostPort {
 
   @Nullable Log findCheckpointLog() {
     return checkpointLog;
+  }
+
+  Milestones getMilestones() {
+    return milestones;
   }
 
   Optional<String> findLogStallCause() {
@@ -185,9 +198,38 @@ final class TaskResources implements HostPort {
         services.cluster().findAssignment(source).map(TaskAssignment::epoch).orElse(Long.MAX_VALUE);
     return StateTransfer.fetchPage(
             services,
-            new StateTransfer.ReadCheckpoints(source, epoch, /* isImport= */ true, fromIndex),
+            new StateTransfer.ReadCheckpoints(
+                source, epoch, StateTransfer.Purpose.IMPORT, fromIndex),
             () -> !isClosed)
         .thenApply(page -> page.entries().isEmpty() ? Optional.empty() : Optional.of(page));
+  }
+
+  @Override
+  public CompletableFuture<Void> prefetchParents() {
+    mainLoop.checkCurrentThread();
+    return TaskLoop.awaitAll(
+        spec.listParentTasks(), parent -> getParentLog(parent).prefetchPages());
+  }
+
+  @Override
+  public CompletableFuture<Optional<CheckpointPage>> readParentPage(TaskId parent) {
+    mainLoop.checkCurrentThread();
+    return getParentLog(parent).readPage();
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitAncestors(String channelName) {
+    mainLoop.checkCurrentThread();
+    return TaskLoop.awaitAll(
+        spec.listParentTasks(),
+        parent ->
+            RangeChangeService.awaitDelivered(services, parent, channelName, () -> !isClosed));
+  }
+
+  @Override
+  public void reportMilestone(Milestone milestone) {
+    mainLoop.checkCurrentThread();
+    milestones.addMilestone(milestone);
   }
 
   @Override
@@ -243,9 +285,15 @@ final class TaskResources implements HostPort {
   @Override
   public void addChainGauges(KeyedStore store, Supplier<List<RecordCount>> recordCounts) {
     mainLoop.checkCurrentThread();
-    gauges.addListGauges(store);
-    gauges.addStateGauges(store);
-    gauges.addRecordCountGauges(recordCounts);
+    chainGauges.addListGauges(store);
+    chainGauges.addStateGauges(store);
+    chainGauges.addRecordCountGauges(recordCounts);
+  }
+
+  @Override
+  public void removeChainGauges() {
+    mainLoop.checkCurrentThread();
+    chainGauges.removeGauges();
   }
 
   @Override
@@ -275,6 +323,11 @@ final class TaskResources implements HostPort {
   public void reportAbortedCall(String cause, long abortNanos) {
     mainLoop.checkCurrentThread();
     abortedCalls.reportCall(spec.epoch(), cause, abortNanos);
+  }
+
+  private ParentLog getParentLog(TaskId parent) {
+    return parentLogs.computeIfAbsent(
+        parent, task -> new ParentLog(services, task, () -> !isClosed));
   }
 
   /** Completes when the task may open logs. */

@@ -83,18 +83,29 @@ public final class StateImport {
 
     this.checkpointsByTask = checkpointsByTask;
     newChain = spec.plan().getChain(spec.id().groupId());
-    newRanges = spec.group().getRangeMap();
+    newRanges = spec.getRangeMap(spec.id().groupId());
     ownRange = spec.getHashRange();
     definition = JobDefinitions.decodeDefinition(spec.job());
-    hasNewCode = definition.reconfiguration().orElseThrow().upgrade().isPresent();
+    hasNewCode =
+        spec.isImporting() && definition.reconfiguration().orElseThrow().upgrade().isPresent();
   }
 
-  /** Also reads {@code sections}, in the same pass where their task has state for this one. */
-  public CompletableFuture<Void> importState(List<ParentSection> sections) {
-    sections.forEach(
-        section ->
-            unreadSections.computeIfAbsent(section.task(), task -> new ArrayList<>()).add(section));
+  /** Imports the parents of a split or merge, and reads {@code sections} in the same pass. */
+  public CompletableFuture<Void> importParents(List<ParentSection> sections) {
+    addSections(sections);
+    CompletableFuture<Void> imported = CompletableFuture.completedFuture(null);
+    for (RangeMap.Entry parent : spec.listUnimportedParents()) {
+      TaskId source = new TaskId(spec.id().jobId(), spec.id().groupId(), parent.partition());
+      imported =
+          imported.thenCompose(
+              previous -> importPartition(source, parent.range(), /* mayShareRuns= */ true));
+    }
+    return imported.thenRun(store.getLog()::finishReplay);
+  }
 
+  /** Imports the groups of the old plan, and {@code sections}, in the same pass where possible. */
+  public CompletableFuture<Void> importGroups(List<ParentSection> sections) {
+    addSections(sections);
     CompletableFuture<Void> imported = CompletableFuture.completedFuture(null);
     Optional<MigrationRules> rules =
         definition.reconfiguration().orElseThrow().findMigration().map(Migration::rules);
@@ -135,6 +146,12 @@ public final class StateImport {
     return imported
         .thenRun(store.getLog()::finishReplay)
         .thenRun(() -> reroutedMillisByStage.forEach(operators::checkReroutedEvent));
+  }
+
+  private void addSections(List<ParentSection> sections) {
+    sections.forEach(
+        section ->
+            unreadSections.computeIfAbsent(section.task(), task -> new ArrayList<>()).add(section));
   }
 
   /**
@@ -247,7 +264,7 @@ public final class StateImport {
   private static boolean isEndpointSection(String name) {
     return name.startsWith("source/")
         || name.startsWith(SectionNames.SOURCE_SAMPLE_PREFIX)
-        || name.startsWith("sink/");
+        || name.startsWith(SectionNames.SINK_PREFIX);
   }
 
   private Optional<BacklogImport.RecordFilter> findRecordFilter(

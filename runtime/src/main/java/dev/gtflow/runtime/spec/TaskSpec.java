@@ -9,6 +9,8 @@ import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.range.HashRange;
+import dev.gtflow.protocol.range.RangeChange;
+import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.protocol.wire.FormatLevel;
 import java.util.List;
 import java.util.Optional;
@@ -75,6 +77,47 @@ public record TaskSpec(
 
   public HashRange getHashRange() {
     return group.getLayout().getRange(id.partition());
+  }
+
+  /** Returns whether a split or merge had replaced this task before this epoch. */
+  public boolean isClosed() {
+    return group.getLayout().isClosed(id.partition());
+  }
+
+  /** Returns the parents of a child that may not have stored their state in its own log yet. */
+  public List<RangeMap.Entry> listUnimportedParents() {
+    return findChangeAsChild()
+        .filter(change -> change.phase() != RangeChange.Phase.STARTED)
+        .map(RangeChange::parents)
+        .orElse(List.of());
+  }
+
+  /** Returns the parents that may still have output to deliver. */
+  public List<TaskId> listParentTasks() {
+    return findChangeAsChild().stream()
+        .flatMap(change -> change.parents().stream())
+        .map(parent -> new TaskId(id.jobId(), id.groupId(), parent.partition()))
+        .toList();
+  }
+
+  /** Returns a group's map. That of this task's group has this task, unless it is closed. */
+  public RangeMap getRangeMap(int groupId) {
+    RangeMap map = job.getRangeMap(groupId);
+    return findChangeAsChild()
+        .filter(change -> groupId == id.groupId() && change.phase() == RangeChange.Phase.PREPARING)
+        .map(change -> map.replaceEntries(change.parents(), change.children()))
+        .orElse(map);
+  }
+
+  /** Counts the routed tasks of the plan's chains. */
+  public int countChainTasks() {
+    return plan.chains().stream()
+        .mapToInt(chain -> job.getGroup(chain.groupId()).partitionCount())
+        .sum();
+  }
+
+  private Optional<RangeChange> findChangeAsChild() {
+    return group.getLayout().findChangeAsChild(id.partition());
   }
 
   public String getLoopName() {

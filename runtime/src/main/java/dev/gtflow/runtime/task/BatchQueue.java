@@ -75,6 +75,15 @@ final class BatchQueue implements InputQueue {
     senderListener = listener;
   }
 
+  /** Drops the batches without reporting them, since their senders will reroute them. */
+  void clear() {
+    batches.clear();
+    deferredBatches.clear();
+    headRecords = Bytes.EMPTY;
+    consumedBytes = 0;
+    queuedBytes = 0;
+  }
+
   boolean isEmpty() {
     return batches.isEmpty();
   }

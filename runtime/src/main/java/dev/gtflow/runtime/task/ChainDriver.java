@@ -212,6 +212,14 @@ public final class ChainDriver implements TaskComponent {
     return flushWaiters.addWaiter();
   }
 
+  /** Makes a child's first snapshot independent of entries that its siblings delete. */
+  void adoptImportedEntries() {
+    chain.adoptImportedMarks();
+    if (interruptions != null) {
+      interruptions.storeIfDue();
+    }
+  }
+
   /** See {@link StateLog#getInheritedIndexes}. */
   public Map<LogId, Long> getInheritedIndexes() {
     return store.getLog().getInheritedIndexes();

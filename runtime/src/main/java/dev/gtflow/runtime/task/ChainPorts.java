@@ -3,15 +3,18 @@ package dev.gtflow.runtime.task;
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.operator.MetricCounter;
+import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.env.ClusterClock;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.range.RangeLayout;
 import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.runtime.chain.CallPort;
 import dev.gtflow.runtime.chain.ChainEnvironment;
 import dev.gtflow.runtime.chain.ChainOutput;
 import dev.gtflow.runtime.channel.ChannelContext;
+import dev.gtflow.runtime.channel.InboundChannel;
 import dev.gtflow.runtime.channel.OutboundChannel;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.spec.JobDefinitions;
@@ -35,6 +38,9 @@ final class ChainPorts implements ChainEnvironment {
   private final ChannelContext context;
   private final Map<String, SourceQueue> sourceQueues = new HashMap<>();
 
+  /** Has the latest layouts. */
+  private JobInfo job;
+
   ChainPorts(
       TaskSpec spec, NodeServices services, ChannelContext context, InputWatermark watermark) {
     this.watermark = watermark;
@@ -42,6 +48,7 @@ final class ChainPorts implements ChainEnvironment {
     this.context = context;
     jobName = spec.job().name();
     this.spec = spec;
+    job = spec.job();
     channels = new TaskChannels(spec, services, context, this::getChannelQueue);
   }
 
@@ -70,6 +77,22 @@ final class ChainPorts implements ChainEnvironment {
       total += queue.getQueuedBytes();
     }
     return total;
+  }
+
+  JobInfo getJobWithLayouts() {
+    return job;
+  }
+
+  void setLayouts(JobInfo newJob) {
+    job = newJob;
+    channels.setLayouts(newJob);
+    watermark.setSenders(newJob);
+  }
+
+  /** Drops the waiting input of a closed task, and states the final positions to its senders. */
+  void closeInputs() {
+    queues.values().forEach(BatchQueue::clear);
+    channels.getInboundChannels().forEach(InboundChannel::close);
   }
 
   void setSinkWriter(String sinkName, SinkWriter writer) {
@@ -110,7 +133,12 @@ final class ChainPorts implements ChainEnvironment {
 
   @Override
   public RangeMap getRangeMap(ChainPlan chain) {
-    return spec.job().getRangeMap(chain.groupId());
+    return spec.getRangeMap(chain.groupId());
+  }
+
+  @Override
+  public RangeLayout getSenders(ChainPlan chain) {
+    return job.getGroup(chain.groupId()).getLayout();
   }
 
   @Override

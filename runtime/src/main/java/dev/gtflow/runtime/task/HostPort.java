@@ -31,6 +31,17 @@ public interface HostPort {
    */
   CompletableFuture<Optional<CheckpointPage>> readImportedPage(TaskId source, long fromIndex);
 
+  /** Completes when a child has fetched what its parents have checkpointed so far. */
+  CompletableFuture<Void> prefetchParents();
+
+  /** Returns the next checkpoints of a parent once it is final, or empty at their end. */
+  CompletableFuture<Optional<CheckpointPage>> readParentPage(TaskId parent);
+
+  /** Completes when the task's ancestors have delivered their output on a channel. */
+  CompletableFuture<Void> awaitAncestors(String channelName);
+
+  void reportMilestone(Milestone milestone);
+
   /** Completes when the node has memory for the pages of one more log replay. */
   CompletableFuture<Void> acquireReplayPermit();
 
@@ -52,6 +63,9 @@ public interface HostPort {
 
   /** Exports the chain's gauges until the task stops. */
   void addChainGauges(KeyedStore store, Supplier<List<RecordCount>> recordCounts);
+
+  /** Lets the state of a closed task be collected. */
+  void removeChainGauges();
 
   /**
    * Has the task restarted on another node, or runs {@code onRecurrence} if it failed there too.

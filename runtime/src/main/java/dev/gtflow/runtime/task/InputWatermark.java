@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.task;
 
+import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.env.ClusterClock;
 import dev.gtflow.runtime.channel.OutboundChannel;
 import dev.gtflow.runtime.spec.TaskSpec;
@@ -55,7 +56,7 @@ public final class InputWatermark implements TaskComponent {
   private final TaskSpec spec;
   private final HostPort host;
   private final ClusterClock clock;
-  private final List<GetWatermark> requests;
+  private List<GetWatermark> requests;
   private final List<SourceQueue> sourceQueues = new ArrayList<>();
 
   /** For each outbound channel, the latest watermark whose output the receivers have processed. */
@@ -74,8 +75,12 @@ public final class InputWatermark implements TaskComponent {
     this.spec = spec;
     this.host = host;
     this.clock = clock;
-    requests = GetWatermark.listRequests(spec);
+    requests = GetWatermark.listRequests(spec, spec.job());
     clockOffsetMillis = clock.getOffsetMillis();
+  }
+
+  void setSenders(JobInfo job) {
+    requests = GetWatermark.listRequests(spec, job);
   }
 
   void setHistory(@Nullable InterruptionHistory history) {
@@ -159,18 +164,19 @@ public final class InputWatermark implements TaskComponent {
       return;
     }
     nextPollNanos = startNanos + getPollIntervalNanos();
+    List<GetWatermark> senders = requests;
     // A task that is cut off or superseded gets no input, although its keys may be active.
     poll =
         task.confirmOwnership()
             .thenCompose(ignored -> TaskLoop.awaitAll(sourceQueues, SourceQueue::checkPath))
-            .thenCompose(ignored -> task.getLoop().callMainLoop(() -> host.askSenders(requests)))
-            .thenAccept(answers -> finishPoll(startNanos, answers));
+            .thenCompose(ignored -> task.getLoop().callMainLoop(() -> host.askSenders(senders)))
+            .thenAccept(answers -> finishPoll(startNanos, senders.size(), answers));
   }
 
-  private void finishPoll(long startNanos, List<WatermarkAges> answers) {
+  private void finishPoll(long startNanos, int senderCount, List<WatermarkAges> answers) {
     checkDelay(startNanos);
     checkClockStep();
-    if (answers.size() < requests.size() || task.isInputDelayed()) {
+    if (answers.size() < senderCount || task.isInputDelayed()) {
       recordInterruption();
     }
     Watermark watermark = new Watermark(startNanos, interruptionNanos);

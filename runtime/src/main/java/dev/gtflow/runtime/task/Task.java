@@ -11,12 +11,13 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.net.Route;
+import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.chain.KeyImage;
 import dev.gtflow.runtime.chain.StageFailure;
 import dev.gtflow.runtime.channel.ChannelContext;
-import dev.gtflow.runtime.channel.ForwardingCommitter;
 import dev.gtflow.runtime.channel.InputBacklog;
 import dev.gtflow.runtime.channel.OutboundChannel;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
@@ -29,17 +30,10 @@ import dev.gtflow.runtime.monitor.TaskMonitor;
 import dev.gtflow.runtime.monitor.TaskState;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.node.TaskErrors;
-import dev.gtflow.runtime.restore.StateImport;
-import dev.gtflow.runtime.restore.TaskRestorer;
-import dev.gtflow.runtime.run.RunContext;
 import dev.gtflow.runtime.spec.TaskPhase;
 import dev.gtflow.runtime.spec.TaskSpec;
-import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.StateMemory;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -58,7 +52,7 @@ public final class Task implements TaskContext, ChannelContext {
 
   private final TaskSpec spec;
   private final NodeServices services;
-  private final StateMemory stateMemory;
+
   private final HostPort host;
   private final TaskLifecycle lifecycle = new TaskLifecycle();
   private final TaskLoop loop;
@@ -66,17 +60,18 @@ public final class Task implements TaskContext, ChannelContext {
   private final TaskMonitor monitor;
   private final ChainPorts ports;
   private final TaskChannels channels;
-  private final Map<Class<?>, TaskComponent> components = new LinkedHashMap<>();
-  private final Map<String, CheckpointParticipant> participants = new LinkedHashMap<>();
-  private final List<CompletableFuture<Void>> pendingFlushes = new ArrayList<>();
+  private final TaskClosure closure;
+  private final PeerRanges peers;
+  private final StateLoader loader;
+  private final TaskParts parts = new TaskParts();
+  private final PendingFlushes flushes = new PendingFlushes(this, parts);
 
-  private @Nullable TaskLog checkpointLog;
   private @Nullable ChainDriver chain;
-  private @Nullable KeyedStore migrationStore;
   private @Nullable CommitScheduler commits;
   private @Nullable Checkpointer checkpointer;
   private @Nullable TaskDrain drain;
   private TaskPhase phase;
+
   private volatile int featureLevel = FormatLevel.BASE;
 
   /** Called on the main loop. */
@@ -88,7 +83,7 @@ public final class Task implements TaskContext, ChannelContext {
       StateMemory stateMemory) {
     this.spec = spec;
     this.services = services;
-    this.stateMemory = stateMemory.forJob(spec.job().name());
+
     this.host = host;
     this.phase = phase;
     EventLoop thread = services.environment().createLoop(spec.getLoopName());
@@ -100,6 +95,10 @@ public final class Task implements TaskContext, ChannelContext {
         new ChainPorts(
             spec, services, this, new InputWatermark(this, spec, host, services.clock()));
     channels = ports.getChannels();
+    closure = new TaskClosure(this, spec, parts);
+    peers = new PeerRanges(this, spec, ports, host);
+    loader =
+        new StateLoader(this, spec, services, host, parts, stateMemory.forJob(spec.job().name()));
   }
 
   /** Starts the restore. The log is recovered while {@code code}, if the task runs any, loads. */
@@ -115,8 +114,9 @@ public final class Task implements TaskContext, ChannelContext {
             loading.whenComplete(
                 (job, failure) -> loop.execute(() -> createChain(loading, chainCreated))),
         () -> chainCreated.complete(null));
-    restoreCommitter(chainCreated.thenRun(this::addMissingBacklog))
-        .thenCompose(committer -> finishRestore().thenRun(() -> startCommitting(committer)))
+    loader
+        .restoreTask(chainCreated)
+        .thenAccept(this::startCommitting)
         .whenComplete(
             (ignored, failure) -> {
               if (failure != null) {
@@ -149,7 +149,7 @@ public final class Task implements TaskContext, ChannelContext {
 
   public <C extends TaskComponent> Optional<C> findComponent(Class<C> type) {
     loop.checkCurrentThread();
-    return Optional.ofNullable(components.get(type)).map(type::cast);
+    return parts.findComponent(type);
   }
 
   public void setPhase(TaskPhase newPhase) {
@@ -161,6 +161,39 @@ public final class Task implements TaskContext, ChannelContext {
     drain = null;
     if (chain != null) {
       chain.getInputs().setPhase(newPhase);
+    }
+  }
+
+  /** Follows the splits and merges of this task's group, and of its senders and receivers. */
+  public void setLayouts(JobInfo job) {
+    loop.checkCurrentThread();
+    peers.setLayouts(job);
+    if (job.getGroup(spec.id().groupId()).getLayout().isClosed(spec.id().partition())) {
+      closure.beginClosing();
+      flushes.failFlushes(createNotProcessingError());
+    }
+  }
+
+  /** Returns whether the task processes input, or is closed and can deliver its output. */
+  boolean isActive() {
+    return lifecycle.getState() == TaskLifecycle.State.RESTORED && !spec.isReadOnly();
+  }
+
+  void reportMilestone(Milestone milestone) {
+    executeOnMainLoop(() -> host.reportMilestone(milestone));
+  }
+
+  void disableSnapshots() {
+    Optional.ofNullable(checkpointer).ifPresent(Checkpointer::disableSnapshots);
+  }
+
+  /** Frees the keyed state and the waiting input after the final checkpoint. */
+  void releaseInput() {
+    ports.closeInputs();
+    if (chain != null) {
+      parts.closeComponent(chain);
+      executeOnMainLoop(host::removeChainGauges);
+      forgetChain();
     }
   }
 
@@ -176,7 +209,7 @@ public final class Task implements TaskContext, ChannelContext {
 
   /** Counts the part of the backlog that the next tasks cannot take over. */
   long countUncarriedRecords() {
-    return participants.get(InputBacklog.SECTION_NAME) instanceof InputBacklog backlog
+    return parts.getParticipants().get(InputBacklog.SECTION_NAME) instanceof InputBacklog backlog
         ? backlog.countRecords(phase.carriedChannelNames())
         : 0;
   }
@@ -199,20 +232,9 @@ public final class Task implements TaskContext, ChannelContext {
   /** Completes when the output of all input processed so far is committed and acknowledged. */
   public CompletableFuture<Void> flush() {
     loop.checkCurrentThread();
-    if (commits == null || !isProcessing()) {
-      return CompletableFuture.failedFuture(lifecycle.createNotProcessingError(spec.id()));
-    }
-    CommitScheduler scheduler = commits;
-    CompletableFuture<Void> flushed =
-        (chain == null ? CompletableFuture.<Void>completedFuture(null) : chain.awaitDeferredWork())
-            .thenCompose(ignored -> scheduler.flush())
-            .thenCompose(ignored -> awaitAll(components.values(), TaskComponent::flush))
-            .thenCompose(
-                ignored -> awaitAll(channels.getOutboundChannels(), OutboundChannel::flush))
-            .thenCompose(ignored -> confirmOwnership());
-    pendingFlushes.removeIf(CompletableFuture::isDone);
-    pendingFlushes.add(flushed);
-    return flushed;
+    return commits == null || !isProcessing()
+        ? CompletableFuture.failedFuture(createNotProcessingError())
+        : flushes.startFlush(commits);
   }
 
   @Override
@@ -256,6 +278,16 @@ public final class Task implements TaskContext, ChannelContext {
   }
 
   @Override
+  public boolean isClosed() {
+    return closure.isClosed();
+  }
+
+  @Override
+  public List<RangeMap.Entry> listParents() {
+    return spec.listUnimportedParents();
+  }
+
+  @Override
   public boolean isSuspended() {
     return getState() == TaskState.SUSPENDED;
   }
@@ -263,17 +295,13 @@ public final class Task implements TaskContext, ChannelContext {
   @Override
   public void addComponent(TaskComponent component) {
     loop.checkCurrentThread();
-    if (components.putIfAbsent(component.getClass(), component) != null) {
-      throw new IllegalStateException("the task already has a " + component.getClass().getName());
-    }
+    parts.addComponent(component);
   }
 
   @Override
   public void addParticipant(String sectionName, CheckpointParticipant participant) {
     loop.checkCurrentThread();
-    if (participants.putIfAbsent(sectionName, participant) != null) {
-      throw new IllegalStateException("section \"" + sectionName + "\" already has an owner");
-    }
+    parts.addParticipant(sectionName, participant);
   }
 
   @Override
@@ -288,7 +316,7 @@ public final class Task implements TaskContext, ChannelContext {
 
   @Override
   public CompletableFuture<TaskLog> openOutputLog(String sinkName) {
-    return openLog(new LogId(spec.id(), LogId.Kind.OUTPUT, sinkName));
+    return loader.openLog(new LogId(spec.id(), LogId.Kind.OUTPUT, sinkName));
   }
 
   @Override
@@ -299,7 +327,7 @@ public final class Task implements TaskContext, ChannelContext {
 
   @Override
   public Optional<TaskLog> findCheckpointLog() {
-    return Optional.ofNullable(checkpointLog);
+    return loader.findCheckpointLog();
   }
 
   @Override
@@ -352,7 +380,7 @@ public final class Task implements TaskContext, ChannelContext {
   @Override
   public void tryCommitSection(String sectionName, Supplier<CheckpointSection> section) {
     loop.checkCurrentThread();
-    if (checkpointer != null && phase.mayCommit()) {
+    if (checkpointer != null && phase.mayCommit() && closure.mayWriteSection(sectionName)) {
       checkpointer.tryCommitSection(sectionName, section);
     }
   }
@@ -367,15 +395,22 @@ public final class Task implements TaskContext, ChannelContext {
 
   private void reportSuspension(String cause) {
     LOG.error("task {} of job {} is suspended: {}", spec.id(), spec.job().name(), cause);
-    List.copyOf(pendingFlushes)
-        .forEach(
-            flush -> flush.completeExceptionally(lifecycle.createNotProcessingError(spec.id())));
+    flushes.failFlushes(createNotProcessingError());
+  }
+
+  private RequestException createNotProcessingError() {
+    return isClosed()
+        ? TaskErrors.createUnavailableError(spec.id(), "was split or merged")
+        : lifecycle.createNotProcessingError(spec.id());
   }
 
   private TaskState getState() {
     return switch (lifecycle.getState()) {
       case RESTORING, MOVING -> TaskState.RESTORING;
-      case RESTORED -> chain == null && spec.isReadOnly() ? TaskState.READ_ONLY : TaskState.RUNNING;
+      case RESTORED ->
+          isClosed() || (chain == null && spec.isReadOnly())
+              ? TaskState.READ_ONLY
+              : TaskState.RUNNING;
       case SUSPENDED -> TaskState.SUSPENDED;
     };
   }
@@ -385,8 +420,14 @@ public final class Task implements TaskContext, ChannelContext {
         () -> {
           // Libraries in the job's jar find their services and resources through this loader.
           Thread.currentThread().setContextClassLoader(code.join().classLoader());
+          peers.setCode(code.join());
+          if (spec.isClosed()) {
+            // It needs only the key selectors, to reroute its output.
+            return;
+          }
           ChainDriver driver =
-              new ChainDriver(spec, phase, code.join(), ports, createStore(), loop, services);
+              new ChainDriver(
+                  spec, phase, code.join(), ports, loader.createStore(), loop, services);
           addComponent(driver);
 
           addParticipant(SectionNames.KEYED_STATE, driver.getStore().getLog());
@@ -398,67 +439,10 @@ public final class Task implements TaskContext, ChannelContext {
     created.complete(null);
   }
 
-  /** A drain must count the backlog also if the job's code has not started. */
-  private void addMissingBacklog() {
-    if (spec.findActiveChain().isPresent()) {
-      participants.putIfAbsent(InputBacklog.SECTION_NAME, new InputBacklog());
-    }
-  }
-
-  private CompletableFuture<Committer> restoreCommitter(CompletableFuture<Void> chainCreated) {
-    if (!spec.isCheckpointed()) {
-      return chainCreated.thenApply(
-          ignored ->
-              new ForwardingCommitter(
-                  channels.getInboundChannels(), channels.getOutboundChannels()));
-    }
-    TaskRestorer restorer = new TaskRestorer(spec, participants, services.metrics());
-    CompletableFuture<Void> copied =
-        chainCreated.thenCompose(
-            ignored ->
-                restorer.copyCheckpoints(index -> loop.callMainLoopNow(host::readCopiedPage)));
-    return openLog(new LogId(spec.id(), LogId.Kind.CHECKPOINT))
-        .thenCombine(copied, (log, ignored) -> log)
-        .thenCompose(
-            log -> {
-              checkpointLog = log;
-              if (chain != null) {
-                chain.getStore().getLog().permitWrites();
-              }
-              if (chain == null || !spec.isImporting()) {
-                return replayLog(restorer, log);
-              }
-
-              return importState(chain).thenCompose(imported -> restorer.writeSnapshot(log));
-            });
-  }
-
-  private CompletableFuture<Committer> replayLog(TaskRestorer restorer, TaskLog log) {
-    return log.getFirstIndex() == log.getEndIndex()
-        ? restorer.replayLog(log)
-        : loop.callMainLoop(host::acquireReplayPermit)
-            .thenCompose(ignored -> restorer.replayLog(log))
-            .whenComplete((committer, failure) -> executeOnMainLoop(host::releaseReplayPermit));
-  }
-
-  private CompletableFuture<Void> importState(ChainDriver driver) {
-    return new StateImport(
-            spec,
-            driver.getOperators(),
-            driver.getStore(),
-            driver.getInputs().getBacklog(),
-            source -> index -> loop.callMainLoopNow(() -> host.readImportedPage(source, index)),
-            this::createMigrationStore)
-        .importState(
-            components.values().stream()
-                .flatMap(component -> component.listParentSections().stream())
-                .toList());
-  }
-
   /** Completes when a durable checkpoint covers the state that it returns. */
   public CompletableFuture<KeyImage.Response> accessState(KeyImage.Request request) {
     if (commits == null || chain == null || !isProcessing()) {
-      throw lifecycle.createNotProcessingError(spec.id());
+      throw createNotProcessingError();
     }
     if (!phase.isOpen()) {
       throw TaskErrors.createUnavailableError(spec.id(), "is being reconfigured");
@@ -467,24 +451,10 @@ public final class Task implements TaskContext, ChannelContext {
     return commits.flush().thenCombine(confirmOwnership(), (committed, confirmed) -> response);
   }
 
-  private KeyedStore createMigrationStore() {
-    migrationStore = createStore();
-    return migrationStore;
-  }
-
-  private KeyedStore createStore() {
-    RunContext context =
-        new RunPort(services, host, loop, monitor).createContext(spec, stateMemory);
-    return new KeyedStore(stateMemory, context, spec.getHashRange(), context.random().nextLong());
-  }
-
-  private CompletableFuture<TaskLog> openLog(LogId id) {
-    return loop.callMainLoop(() -> host.openLog(id).thenApply(log -> new LogBridge(log, loop)));
-  }
-
-  private CompletableFuture<Void> finishRestore() {
+  CompletableFuture<Void> finishRestore() {
     channels.finishRestore();
-    return awaitAll(components.values(), TaskComponent::finishRestore);
+    peers.finishRestore();
+    return awaitAll(parts.getComponents(), TaskComponent::finishRestore);
   }
 
   private void startCommitting(Committer committer) {
@@ -495,6 +465,7 @@ public final class Task implements TaskContext, ChannelContext {
             committer, loop, services.metrics(), requestTick, services.environment()::halt);
     checkpointer = committer instanceof Checkpointer logWriter ? logWriter : null;
     lifecycle.finishRestore();
+    closure.finishRestore();
     monitor.publishState(getState());
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(loop.nowNanos() - monitor.getStartNanos());
     LOG.info("restored task {} in epoch {} in {} ms", spec.id(), spec.epoch(), elapsedMillis);
@@ -502,6 +473,9 @@ public final class Task implements TaskContext, ChannelContext {
 
   /** Runs after every action on the task's loop. */
   private void makeProgress() {
+    if (commits != null) {
+      closure.makeProgress(commits);
+    }
     if (commits != null && mayCommit()) {
       CommitScheduler scheduler = commits;
       long startNanos = loop.nowNanos();
@@ -528,13 +502,14 @@ public final class Task implements TaskContext, ChannelContext {
     if (scheduler.getOldestChangeNanos() != TaskMonitor.NO_CHANGE) {
       ports.getWatermark().checkDelay(scheduler.getOldestChangeNanos());
     }
-    if (chain != null && (drain == null || drain.isProcessing())) {
+    peers.rerouteOutput();
+    if (chain != null && !isClosed() && (drain == null || drain.isProcessing())) {
       chain.processInput();
     }
     if (drain != null) {
       drain.makeProgress(scheduler);
     }
-    if (checkpointLog == null
+    if (checkpointer == null
         || channels.isCheckpointNeeded()
         || (chain != null && chain.getStore().isCheckpointNeeded())) {
       scheduler.requestCommit();
@@ -546,8 +521,7 @@ public final class Task implements TaskContext, ChannelContext {
 
   private boolean mayCommit() {
     return phase.mayCommit()
-        && (isProcessing()
-            || (lifecycle.getState() == TaskLifecycle.State.RESTORED && isRetired()));
+        && (isActive() || (lifecycle.getState() == TaskLifecycle.State.RESTORED && isRetired()));
   }
 
   /** After a failure the state in memory is undefined, so it is never committed. */
@@ -571,7 +545,7 @@ public final class Task implements TaskContext, ChannelContext {
     for (OutboundChannel channel : channels.getOutboundChannels()) {
       cause = cause.or(channel::getStallCause);
     }
-    for (TaskComponent component : components.values()) {
+    for (TaskComponent component : parts.getComponents()) {
       cause = cause.or(component::getStallCause);
     }
     return cause;
@@ -580,21 +554,22 @@ public final class Task implements TaskContext, ChannelContext {
   /** The host refers to a stopped task until its assignment changes. */
   private void releaseMemory() {
     closeComponents();
-    participants.clear();
-    chain = null;
-    migrationStore = null;
+    parts.getParticipants().clear();
+    forgetChain();
+    peers.releaseCode();
     commits = null;
     checkpointer = null;
+  }
+
+  private void forgetChain() {
+    chain = null;
     monitor.setSources(List::of, List::of, List::of);
     ports.getWatermark().setHistory(null);
   }
 
   private void closeComponents() {
     channels.clear();
-    components.values().forEach(TaskComponent::close);
-    if (migrationStore != null) {
-      migrationStore.close();
-    }
-    components.clear();
+    parts.closeComponents();
+    loader.closeMigrationStore();
   }
 }

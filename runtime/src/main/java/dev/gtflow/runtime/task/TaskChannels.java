@@ -2,7 +2,7 @@ package dev.gtflow.runtime.task;
 
 import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.plan.ChannelPlan;
-import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Peer;
@@ -22,6 +22,7 @@ import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.runtime.spec.TaskSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 
 /** The ends of all channels of one task, in the order of its chain's plan. */
@@ -42,7 +43,7 @@ public final class TaskChannels {
       BatchQueue queue = queueByChannel.apply(channel);
       inboundChannels.add(
           new InboundChannel(
-              describeChannel(channel, spec.plan(), settings),
+              describeChannel(channel, spec),
               context,
               new ChannelMetrics(metrics, spec.job().name(), channel.channel().name()),
               (sender, batch, onBytesProcessed) ->
@@ -57,13 +58,14 @@ public final class TaskChannels {
     for (ChannelPlan channel : spec.getOutboundChannels()) {
       outboundChannels.add(
           new OutboundChannel(
-              describeChannel(channel, spec.plan(), settings),
+              describeChannel(channel, spec),
               context,
               services.messenger().getLocalPeer(),
               new ChannelMetrics(metrics, spec.job().name(), channel.channel().name()),
               createLimit(
                   shares.output(),
-                  settings.retainedOutputBytes() / spec.getOutboundChannels().size())));
+                  settings.retainedOutputBytes() / spec.getOutboundChannels().size()),
+              spec.job().getRangeMap(channel.toGroupId())));
     }
   }
 
@@ -121,12 +123,29 @@ public final class TaskChannels {
     outboundChannels.forEach(channel -> channel.onDisconnect(peer));
   }
 
-  public void setReceivers(int groupId, List<Owner> locations) {
+  public void setReceivers(int groupId, Map<Integer, Owner> locations) {
     for (OutboundChannel channel : outboundChannels) {
       if (channel.getDescriptor().receiverGroupId() == groupId) {
         channel.setReceivers(locations);
       }
     }
+  }
+
+  /** See {@link OutboundChannel#hasRerouted}. A task without its channels cannot tell. */
+  public boolean hasRerouted(int groupId, long mapVersion, List<Integer> partitions) {
+    return !outboundChannels.isEmpty()
+        && outboundChannels.stream()
+            .filter(channel -> channel.getDescriptor().receiverGroupId() == groupId)
+            .allMatch(channel -> channel.hasRerouted(mapVersion, partitions));
+  }
+
+  void setLayouts(JobInfo job) {
+    inboundChannels.forEach(
+        channel ->
+            channel.setSenders(job.getGroup(channel.getDescriptor().senderGroupId()).getLayout()));
+    outboundChannels.forEach(
+        channel ->
+            channel.setLatestMap(job.getRangeMap(channel.getDescriptor().receiverGroupId())));
   }
 
   boolean isCheckpointNeeded() {
@@ -146,17 +165,18 @@ public final class TaskChannels {
     return total;
   }
 
-  private static ChannelDescriptor describeChannel(
-      ChannelPlan channel, ExecutionPlan plan, TaskSettings settings) {
+  private static ChannelDescriptor describeChannel(ChannelPlan channel, TaskSpec spec) {
     return new ChannelDescriptor(
         channel.id(),
         channel.channel().name(),
-        plan.getChain(channel.fromGroupId()).partitionCount(),
+        channel.fromGroupId(),
+        spec.job().getGroup(channel.fromGroupId()).partitionCount(),
         channel.toGroupId(),
-        plan.getChain(channel.toGroupId()).partitionCount(),
+        spec.job().getGroup(channel.toGroupId()).getLayout().initialPartitionCount(),
+        channel.routing(),
         channel.isOrdered(),
         channel.exactlyOnce(),
-        settings.reservedCreditBytes());
+        spec.settings().reservedCreditBytes());
   }
 
   private BufferLimit createLimit(MemoryBudget jobShare, long maxBytes) {

@@ -15,10 +15,16 @@ public interface TaskComponent {
     return CompletableFuture.completedFuture(null);
   }
 
-  /** Returns the sections of old tasks that this component of an importing task reads. */
+  /**
+   * Returns the sections of old tasks that this component reads. Called only if the task imports,
+   * before {@link #finishRestore}.
+   */
   default List<ParentSection> listParentSections() {
     return List.of();
   }
+
+  /** Called when a split or merge has closed the task for good, before any other task can know. */
+  default void onFinalCheckpoint() {}
 
   /** Returns why this component cannot make progress, if it cannot. */
   default Optional<String> getStallCause() {

@@ -6,9 +6,11 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.checkpoint.TaskLog;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -38,6 +40,14 @@ public interface TaskContext {
 
   /** Returns whether a repartitioning has replaced this task for good. It still checkpoints. */
   boolean isRetired();
+
+  /** Returns whether a split or merge has replaced this task, which still serves its sinks. */
+  boolean isClosed();
+
+  /**
+   * Returns the tasks of this group from which {@link TaskComponent#listParentSections} may read.
+   */
+  List<RangeMap.Entry> listParents();
 
   /** Returns the cluster's present feature level, at which sections are written. */
   int getFeatureLevel();

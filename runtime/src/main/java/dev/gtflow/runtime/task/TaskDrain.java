@@ -71,7 +71,7 @@ final class TaskDrain {
 
   CompletableFuture<DrainTask.Response> awaitResponse(long requestRound) {
     round = Math.max(round, requestRound);
-    if (waiter.isDone() && step != Step.DRAINED && task.isProcessing()) {
+    if (waiter.isDone() && step != Step.DRAINED && task.isActive()) {
       CompletableFuture<Void> started = new CompletableFuture<>();
       task.getLoop().schedule(DrainTask.MAX_WAIT_NANOS, () -> started.complete(null));
       waiter = started;
@@ -96,7 +96,7 @@ final class TaskDrain {
             + task.countUncarriedRecords()
             + countPendingUpdates();
     Optional<CommitScheduler> commits = task.findCommits();
-    if (task.isProcessing()
+    if (task.isActive()
         || (isCheckpointed && commits.filter(CommitScheduler::isCommitInFlight).isPresent())) {
       return new DrainTask.Response(step == Step.DRAINED, false, waitingCount);
     }

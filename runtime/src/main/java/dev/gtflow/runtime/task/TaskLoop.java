@@ -122,7 +122,7 @@ public final class TaskLoop implements EventLoop {
     return result;
   }
 
-  static <T> CompletableFuture<Void> awaitAll(
+  public static <T> CompletableFuture<Void> awaitAll(
       Collection<T> targets, Function<T, CompletableFuture<Void>> operation) {
     return CompletableFuture.allOf(
         targets.stream().map(operation).toArray(CompletableFuture<?>[]::new));

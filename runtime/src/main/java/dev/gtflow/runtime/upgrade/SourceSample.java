@@ -61,6 +61,12 @@ public final class SourceSample implements CheckpointParticipant {
     }
   }
 
+  /** Adds the records of a parent's sample, as if this task had sampled them. */
+  void importSample(SourceSample parent) {
+    parent.listRecords().forEach(record -> addEntry(new Entry(processedCount++, record)));
+    nextSampledIndex = computeNextIndex(processedCount);
+  }
+
   /** Returns the records in the order of their processing. Any thread may call this. */
   public List<Bytes> listRecords() {
     return entries.stream().map(Entry::record).toList();

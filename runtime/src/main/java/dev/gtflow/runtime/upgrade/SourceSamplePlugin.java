@@ -6,15 +6,18 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.checkpoint.SectionNames;
 import dev.gtflow.runtime.host.TaskPlugin;
 import dev.gtflow.runtime.host.TaskRouter;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.node.TaskErrors;
+import dev.gtflow.runtime.restore.ParentSection;
 import dev.gtflow.runtime.route.RouteService;
 import dev.gtflow.runtime.task.TaskComponent;
 import dev.gtflow.runtime.task.TaskContext;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -37,8 +40,29 @@ public final class SourceSamplePlugin implements TaskPlugin {
     private final TaskId task;
     private final Map<String, SourceSample> samplesBySource = new TreeMap<>();
 
-    TaskSamples(TaskId task) {
+    private final List<RangeMap.Entry> parents;
+
+    TaskSamples(TaskId task, List<RangeMap.Entry> parents) {
       this.task = task;
+      this.parents = parents;
+    }
+
+    @Override
+    public List<ParentSection> listParentSections() {
+      List<ParentSection> sections = new ArrayList<>();
+      for (RangeMap.Entry parent : parents) {
+        samplesBySource.forEach(
+            (name, sample) -> {
+              SourceSample parentSample = new SourceSample();
+              sections.add(
+                  new ParentSection(
+                      new TaskId(task.jobId(), task.groupId(), parent.partition()),
+                      SectionNames.SOURCE_SAMPLE_PREFIX + name,
+                      parentSample,
+                      () -> sample.importSample(parentSample)));
+            });
+      }
+      return sections;
     }
 
     @Override
@@ -72,7 +96,7 @@ public final class SourceSamplePlugin implements TaskPlugin {
     if (context.getGroup().kind() != TaskGroup.Kind.CHAIN) {
       return;
     }
-    TaskSamples samples = new TaskSamples(context.getTaskId());
+    TaskSamples samples = new TaskSamples(context.getTaskId(), context.listParents());
     for (JobEndpoints.Endpoint source :
         RouteService.describeEndpoints(context.getJob()).sources()) {
       if (source.hasGroup(context.getTaskId().groupId())) {

@@ -185,7 +185,15 @@ final class EventTimeChain implements ChainEnvironment, ChainOutput {
 
   @Override
   public ChainOutput getChannelOutput(ChannelPlan channel) {
-    return new BroadcastOutput(this, 0);
+    return new ChainOutput() {
+      @Override
+      public void write(int index, byte[] array, int offset, int length) {}
+
+      @Override
+      public boolean hasCapacity() {
+        return EventTimeChain.this.hasCapacity();
+      }
+    };
   }
 
   @Override

@@ -2,19 +2,20 @@ package dev.gtflow.runtime.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.api.internal.plan.Routing;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.protocol.route.JobRoutes.Owner;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.Deque;
-import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -34,7 +35,7 @@ class UnkeyedRoutingTest implements ChannelContext {
   @BeforeEach
   void setReceivers() {
     Owner remote = new Owner(new Peer("remote", 1), 1);
-    channel.setReceivers(List.of(new Owner(LOCAL, 1), remote, remote));
+    channel.setReceivers(Map.of(0, new Owner(LOCAL, 1), 1, remote, 2, remote));
   }
 
   @Test
@@ -51,7 +52,7 @@ class UnkeyedRoutingTest implements ChannelContext {
   void receiverLosesPreferenceWhenItMovesToAnotherNode() {
     assertThat(measureLocalShare(12, true)).isEqualTo(1);
     Owner remote = new Owner(new Peer("remote", 1), 2);
-    channel.setReceivers(List.of(remote, remote, remote));
+    channel.setReceivers(Map.of(0, remote, 1, remote, 2, remote));
 
     assertThat(measureLocalShare(1, true)).isBetween(0.3, 0.4);
   }
@@ -59,7 +60,8 @@ class UnkeyedRoutingTest implements ChannelContext {
   @Test
   void recordIsReroutedOnlyOnceAmongReceiversThatAnswerLate() {
     OutboundChannel weak = createChannel(budget, /* isExactlyOnce= */ false);
-    weak.setReceivers(Collections.nCopies(3, new Owner(LOCAL, 1)));
+    Owner local = new Owner(LOCAL, 1);
+    weak.setReceivers(Map.of(0, local, 1, local, 2, local));
     weak.writeUnkeyed(new byte[RECORD_BYTES], 0, RECORD_BYTES);
     int copyCount = 0;
     for (int step = 0; step < 20; step++) {
@@ -97,11 +99,12 @@ class UnkeyedRoutingTest implements ChannelContext {
 
   private OutboundChannel createChannel(MemoryBudget memory, boolean isExactlyOnce) {
     return new OutboundChannel(
-        new ChannelDescriptor(0, "channel", 1, 1, 3, false, isExactlyOnce, 1 << 20),
+        new ChannelDescriptor(0, "channel", 0, 1, 1, 3, Routing.ANY, false, isExactlyOnce, 1 << 20),
         this,
         LOCAL,
         new ChannelMetrics(new Metrics(), "job", "channel"),
-        new BufferLimit(memory, 1L << 30));
+        new BufferLimit(memory, 1L << 30),
+        RangeMap.createEqual(3));
   }
 
   /** Returns the local receiver's share of the last of several checkpoint intervals. */

@@ -122,7 +122,8 @@ public record AdminContext(
 
   /** Returns whether no multi-step change of the job is in progress. */
   static boolean isSettled(JobInfo job) {
-    return job.state() == JobState.RUNNING || job.state() == JobState.STOPPED;
+    return job.state() == JobState.STOPPED
+        || (job.state() == JobState.RUNNING && Repartitioner.findPending(job).isEmpty());
   }
 
   static RequestException createConcurrentChangeError(JobInfo job) {
@@ -135,8 +136,7 @@ public record AdminContext(
   /** Repeats a read-modify-write {@code step} on a job until its compare-and-set succeeds. */
   CompletableFuture<JobInfo> retryConflicts(
       BooleanSupplier isActive, Supplier<CompletableFuture<JobInfo>> step) {
-    return Retries.retryWhile(
-        services.getMainLoop(),
+    return retryDuringRangeChanges(
         isActive,
         () -> {
           List<JobInfo> jobsBefore = List.copyOf(getCluster().getJobs());
@@ -151,6 +151,24 @@ public record AdminContext(
                     throw isLostRace ? Retries.createUnavailable(failure.getMessage()) : failure;
                   });
         });
+  }
+
+  /** Repeats an update of a job until the children of its splits and merges have started. */
+  CompletableFuture<JobInfo> retryDuringRangeChanges(
+      BooleanSupplier isActive, Supplier<CompletableFuture<JobInfo>> update) {
+    return Retries.retryWhile(
+        services.getMainLoop(),
+        isActive,
+        () ->
+            update
+                .get()
+                .exceptionally(
+                    cause -> {
+                      RequestException failure = RequestException.from(cause);
+                      throw failure.getCode().equals(JobCatalog.RANGES_CHANGING)
+                          ? Retries.createUnavailable(failure.getMessage())
+                          : failure;
+                    }));
   }
 
   /** Completes when every task of the job has started in its present epoch or a later one. */
@@ -187,8 +205,13 @@ public record AdminContext(
 
   private boolean containsTask(TaskId task) {
     return getCluster().findJob(task.jobId()).stream()
-        .flatMap(job -> job.groups().stream())
-        .anyMatch(group -> group.id() == task.groupId());
+        .flatMap(job -> job.findGroup(task.groupId()).stream())
+        .anyMatch(
+            group ->
+                group
+                    .changedLayout()
+                    .filter(layout -> layout.hasEnded(task.partition()))
+                    .isEmpty());
   }
 
   private static void requireNotSuspended(TaskStatus status) {

@@ -3,6 +3,7 @@ package dev.gtflow.server.admin;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.ChangeNode;
+import dev.gtflow.protocol.admin.ChangeRange;
 import dev.gtflow.protocol.admin.DeployJob;
 import dev.gtflow.protocol.admin.FinalizeUpgrade;
 import dev.gtflow.protocol.admin.FindJob;
@@ -107,6 +108,10 @@ public final class AdminService {
         RepartitionJob.class,
         Permission.ADMIN,
         (request, isActive) -> new RepartitionRequest(context, request, isActive).start());
+    serveOperation(
+        ChangeRange.class,
+        Permission.ADMIN,
+        (request, isActive) -> new RangeRequest(context, request).start(isActive));
     JobRestoration restoration = new JobRestoration(context);
     messenger.serve(
         BackupMessages.BeginRestore.class,
@@ -116,6 +121,7 @@ public final class AdminService {
     serveOperation(
         BackupMessages.FinishRestore.class, Permission.ADMIN, restoration::finishRestore);
     new ReconfigurationDriver(context).start();
+    new RangeChangeDriver(context).start();
   }
 
   private <O extends Operation> void serveOperation(

@@ -45,7 +45,7 @@ record ConflictFinder(
       return CompletableFuture.completedFuture(List.of());
     }
     CompletableFuture<Bytes> oldJar = oldJarFetcher.get();
-    return SampleCollector.collectSamples(context.services(), jobId, oldDefinition)
+    return SampleCollector.collectSamples(context.services(), context.getJob(jobId))
         .thenCompose(
             samples ->
                 oldJar.thenCompose(jar -> compareJobs(check, jar, newJob, isOldJar, samples)))

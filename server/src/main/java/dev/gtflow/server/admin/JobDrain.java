@@ -1,12 +1,12 @@
 package dev.gtflow.server.admin;
 
+import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.TaskAssignment;
-import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.ClusterClock;
 import dev.gtflow.protocol.net.RequestException;
@@ -41,7 +41,7 @@ final class JobDrain {
   private final ClusterClock clock;
   private final JobInfo job;
   private final BooleanSupplier isActive;
-  private final List<TaskGroup> groups;
+  private final List<Integer> groupIds;
   private final Map<TaskId, Long> lowestWaitingCounts = new HashMap<>();
 
   /** A receiver acknowledges nothing while it processes the backlog of a repartitioning. */
@@ -69,7 +69,7 @@ final class JobDrain {
     cluster = context.getCluster();
     clock = context.services().clock();
     JobDefinition definition = JobDefinitions.decodeDefinition(job);
-    groups = JobDefinitions.listChainGroups(definition.plan());
+    groupIds = definition.plan().chains().stream().map(ChainPlan::groupId).toList();
   }
 
   /** Returns whether the job still has the version that this drains. */
@@ -108,11 +108,13 @@ final class JobDrain {
       epochSum = cluster.sumEpochs(job);
       groupIndex = 0;
     }
-    if (groupIndex == groups.size()) {
+    if (groupIndex == groupIds.size()) {
       return CompletableFuture.completedFuture(null);
     }
     List<CompletableFuture<DrainTask.Response>> calls =
-        groups.get(groupIndex).listTasks(job.id()).stream().map(this::drainTask).toList();
+        job.getGroup(groupIds.get(groupIndex)).listTasks(job.id()).stream()
+            .map(this::drainTask)
+            .toList();
     return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
         .thenCompose(
             answered -> {
@@ -212,9 +214,9 @@ final class JobDrain {
   }
 
   private List<TaskId> listTasksFrom(int firstGroupIndex) {
-    return groups.stream()
+    return groupIds.stream()
         .skip(firstGroupIndex)
-        .flatMap(group -> group.listTasks(job.id()).stream())
+        .flatMap(groupId -> job.getGroup(groupId).listTasks(job.id()).stream())
         .toList();
   }
 

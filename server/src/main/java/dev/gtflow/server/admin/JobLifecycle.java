@@ -5,12 +5,14 @@ import dev.gtflow.api.internal.plan.Reconfiguration;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.FindJob;
+import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.runtime.monitor.TaskState;
 import dev.gtflow.runtime.spec.JobDefinitions;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -46,6 +48,18 @@ final class JobLifecycle {
     ReconfigurationSteps steps = new ReconfigurationSteps(context);
     if (job.state().isReconfiguring()) {
       return steps.abortChange(job, new RequestException("", "the change was aborted"));
+    }
+    Optional<Reconfiguration> resize = Repartitioner.findPending(job);
+    if (resize.isPresent()) {
+      CompletableFuture<?> reverted =
+          resize.get().failure().isEmpty()
+              ? Repartitioner.revertChange(context, job, "the change was aborted")
+              : CompletableFuture.completedFuture(null);
+      return reverted.thenApply(
+          unused -> {
+            throw Retries.createUnavailable(
+                "job \"" + job.name() + "\" is returning to its old ranges");
+          });
     }
     if (!ReconfigurationSteps.listUsedGroups(job, definition).equals(job.groups())) {
       return steps.abortUpload(job, request.operationId());

@@ -41,20 +41,22 @@ final class ReconfigurationSteps {
       Optional<Reconfiguration.Upgrade> upgrade,
       boolean mustDrain) {
     boolean isStopped = job.state() == JobState.STOPPED;
-    Reconfiguration change =
-        new Reconfiguration(
-            operationId,
-            plan,
-            Optional.empty(),
-            "",
-            upgrade,
-            isStopped,
-            context.services().clock().getSteadyMillis(),
-            JobDefinitions.decodeDefinition(job).computeNextGroupId());
-    JobInfo quiescing = createQuiescingJob(job, change);
+    JobInfo quiescing = createQuiescingJob(job, createChange(job, operationId, plan, upgrade));
     return mustDrain
         ? context.getJobCatalog().updateJob(quiescing, isStopped)
         : context.getJobCatalog().updateJob(createImportingJob(quiescing), true);
+  }
+
+  /** Records the plan whose ranges {@link Repartitioner} is to reach. */
+  CompletableFuture<JobInfo> beginResize(JobInfo job, long operationId, ExecutionPlan plan) {
+    JobDefinition definition =
+        JobDefinitions.decodeDefinition(job)
+            .withReconfiguration(createChange(job, operationId, plan, Optional.empty()));
+    return context
+        .getJobCatalog()
+        .updateJob(
+            job.withContent(job.state(), job.groups(), context.encodeDefinition(definition)),
+            false);
   }
 
   /**
@@ -72,7 +74,7 @@ final class ReconfigurationSteps {
     JobDefinition definition = JobDefinitions.decodeDefinition(job);
     Reconfiguration change = definition.reconfiguration().orElseThrow();
     if (!definition.isReplacingTasks()
-        && hasKeyedChannel(definition.plan())
+        && hasKeyedChannel(job, definition.plan())
         && canRetirePlan(definition, change.plan())) {
       Reconfiguration replacing =
           change
@@ -96,8 +98,7 @@ final class ReconfigurationSteps {
   CompletableFuture<JobInfo> abortChange(JobInfo job, RequestException cause) {
     JobDefinition definition = JobDefinitions.decodeDefinition(job);
     long operationId = definition.reconfiguration().orElseThrow().operationId();
-    String failure =
-        cause.getMessage().substring(0, Math.min(cause.getMessage().length(), MAX_FAILURE_LENGTH));
+    String failure = shortenFailure(cause.getMessage());
     return finishChange(
         job,
         definition.finishReconfiguration(operationId, cause.getCode(), Optional.of(failure)),
@@ -110,6 +111,10 @@ final class ReconfigurationSteps {
         JobDefinitions.decodeDefinition(job)
             .finishReconfiguration(operationId, "", Optional.of("aborted"));
     return context.getJobCatalog().updateJob(createSettledJob(job, job.state(), definition), false);
+  }
+
+  static String shortenFailure(String failure) {
+    return failure.substring(0, Math.min(failure.length(), MAX_FAILURE_LENGTH));
   }
 
   /** Returns whether operation {@code operationId} has begun the job's latest change. */
@@ -153,6 +158,22 @@ final class ReconfigurationSteps {
         .toList();
   }
 
+  private Reconfiguration createChange(
+      JobInfo job,
+      long operationId,
+      ExecutionPlan plan,
+      Optional<Reconfiguration.Upgrade> upgrade) {
+    return new Reconfiguration(
+        operationId,
+        plan,
+        Optional.empty(),
+        "",
+        upgrade,
+        job.state() == JobState.STOPPED,
+        context.services().clock().getSteadyMillis(),
+        JobDefinitions.decodeDefinition(job).computeNextGroupId());
+  }
+
   private CompletableFuture<JobInfo> finishChange(
       JobInfo job, JobDefinition result, boolean restartsTasks) {
     boolean wasStopped =
@@ -192,9 +213,9 @@ final class ReconfigurationSteps {
     }
   }
 
-  private static boolean hasKeyedChannel(ExecutionPlan plan) {
+  private static boolean hasKeyedChannel(JobInfo job, ExecutionPlan plan) {
     return plan.chains().stream()
-        .filter(chain -> chain.partitionCount() > 1)
+        .filter(chain -> job.getGroup(chain.groupId()).partitionCount() > 1)
         .flatMap(chain -> chain.inboundChannels().stream())
         .anyMatch(channel -> channel.routing() == Routing.HASH);
   }

@@ -6,7 +6,9 @@ import dev.gtflow.api.internal.plan.PlanOptions;
 import dev.gtflow.api.internal.plan.Planner;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.RepartitionJob;
+import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.runtime.spec.JobDefinitions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,8 +18,9 @@ import java.util.TreeMap;
 final class RepartitionPlanner {
   private RepartitionPlanner() {}
 
-  /** Returns the new plan, or empty if no count changes. */
-  static Optional<ExecutionPlan> createPlan(JobDefinition definition, RepartitionJob request) {
+  /** Returns the new plan, or empty if the job has its ranges. */
+  static Optional<ExecutionPlan> createPlan(JobInfo job, RepartitionJob request) {
+    JobDefinition definition = JobDefinitions.decodeDefinition(job);
     ExecutionPlan oldPlan = definition.plan();
     ExecutionPlan plan;
     try {
@@ -27,7 +30,8 @@ final class RepartitionPlanner {
     } catch (IllegalArgumentException e) {
       throw createRefusal(String.valueOf(e.getMessage()));
     }
-    if (listPartitionCounts(plan).equals(listPartitionCounts(oldPlan))) {
+    if (listPartitionCounts(plan).equals(listPartitionCounts(oldPlan))
+        && Repartitioner.hasRanges(job, oldPlan)) {
       return Optional.empty();
     }
     return Optional.of(plan);

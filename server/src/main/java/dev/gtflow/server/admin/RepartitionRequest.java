@@ -2,6 +2,7 @@ package dev.gtflow.server.admin;
 
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.TaskLayouts;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.RepartitionJob;
 import dev.gtflow.protocol.cluster.JobCatalog;
@@ -15,9 +16,17 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
- * Records a change of partition counts for {@link ReconfigurationDriver}, and awaits its outcome.
+ * Records a change of partition counts and awaits its outcome. {@link Repartitioner} splits and
+ * merges the ranges, or, if stages are fused differently or exchange forwarded records, {@link
+ * ReconfigurationDriver} migrates the job.
  */
 final class RepartitionRequest {
+  /**
+   * Avoids the pause of all keys, and retired tasks. It is off until producers and readers follow
+   * splits and merges; see journal/range-changes.md.
+   */
+  private static final boolean USES_RANGE_CHANGES = Boolean.getBoolean("gtflow.rangeChanges");
+
   private final AdminContext context;
   private final RepartitionJob request;
   private final BooleanSupplier isActive;
@@ -48,18 +57,25 @@ final class RepartitionRequest {
           AdminErrors.INVALID_REQUEST,
           "job \"" + job.name() + "\" must run to empty its channels; resume it first");
     }
-    Optional<ExecutionPlan> plan = RepartitionPlanner.createPlan(definition, request);
+    Optional<ExecutionPlan> plan = RepartitionPlanner.createPlan(job, request);
     if (plan.isEmpty()) {
       return CompletableFuture.completedFuture(job);
     }
     TaskLimit.checkPlanChange(context.getCluster(), definition.plan(), plan.get());
+    TaskLimit.checkStateSizes(context.getCluster(), job, definition.plan(), plan.get());
+    Optional<ExecutionPlan> resized = TaskLayouts.findResizedPlan(definition.plan(), plan.get());
+    if (USES_RANGE_CHANGES && resized.isPresent()) {
+      return new ReconfigurationSteps(context)
+          .beginResize(job, request.operationId(), resized.get())
+          .thenApply(RepartitionRequest::requireSuccess);
+    }
     TaskLimit.checkRetiredTasks(context.getCluster(), definition, plan.get());
     TaskLimit.checkDefinitionSize(
         plan.get(),
         Stream.concat(definition.retiredPlans().stream(), Stream.of(definition.plan())).toList(),
         definition.parameters(),
         JobCatalog.JOB_CONFLICT);
-    TaskLimit.checkStateSizes(context.getCluster(), job, definition.plan(), plan.get());
+
     return new ReconfigurationSteps(context)
         .beginChange(
             job, request.operationId(), plan.get(), Optional.empty(), /* mustDrain= */ true)

@@ -7,10 +7,12 @@ import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.JobDefinition;
+import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.node.OwnerCalls;
+import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.runtime.upgrade.SourceSamplePlugin.GetSourceSample;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,19 +43,20 @@ final class SampleCollector {
 
   /** Never fails. */
   static CompletableFuture<Map<String, List<Bytes>>> collectSamples(
-      NodeServices services, long jobId, JobDefinition definition) {
+      NodeServices services, JobInfo job) {
+    JobDefinition definition = JobDefinitions.decodeDefinition(job);
     SampleCollector collector = new SampleCollector(services);
     return CompletableFuture.allOf(
             definition.plan().graph().stages().stream()
                 .filter(stage -> stage.kind() == StageKind.SOURCE)
                 .map(Stage::name)
-                .map(name -> collector.askTasks(name, listTasks(jobId, definition, name)))
+                .map(name -> collector.askTasks(name, listTasks(job, definition, name)))
                 .toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> collector.recordsBySource);
   }
 
   /** The newest come first. The tasks that a repartitioning has retired keep their samples. */
-  private static List<TaskId> listTasks(long jobId, JobDefinition definition, String sourceName) {
+  private static List<TaskId> listTasks(JobInfo job, JobDefinition definition, String sourceName) {
     List<ExecutionPlan> plans = new ArrayList<>(definition.retiredPlans());
     plans.add(definition.plan());
     List<TaskId> tasks = new ArrayList<>();
@@ -61,9 +64,7 @@ final class SampleCollector {
       for (ChainPlan chain : plans.get(index).chains()) {
         if (chain.getSources().stream().anyMatch(source -> source.name().equals(sourceName))
             && !definition.isRemovedEndpoint(sourceName, chain.groupId())) {
-          for (int partition = 0; partition < chain.partitionCount(); partition++) {
-            tasks.add(new TaskId(jobId, chain.groupId(), partition));
-          }
+          tasks.addAll(job.getGroup(chain.groupId()).listRoutedTasks(job.id()));
         }
       }
     }

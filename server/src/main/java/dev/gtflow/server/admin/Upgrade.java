@@ -339,8 +339,13 @@ final class Upgrade {
             options.allowsRegrouping(),
             code.conflicts(),
             latencyMillis);
-    return new ReconfigurationSteps(context)
-        .beginChange(job, request.operationId(), plan.plan(), Optional.of(upgrade), mustDrain)
+    ReconfigurationSteps steps = new ReconfigurationSteps(context);
+    return context
+        .retryDuringRangeChanges(
+            isActive,
+            () ->
+                steps.beginChange(
+                    job, request.operationId(), plan.plan(), Optional.of(upgrade), mustDrain))
         .exceptionally(
             cause -> {
               throw convertRefusal(job, RequestException.from(cause));

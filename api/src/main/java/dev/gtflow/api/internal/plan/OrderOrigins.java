@@ -43,7 +43,6 @@ public final class OrderOrigins {
   public static boolean isCheckedByReceiver(ExecutionPlan plan, Channel channel) {
     return plan.graph().needsKeyOrder(channel)
         && Routing.of(plan.graph(), channel) == Routing.HASH
-        && plan.getChainOf(channel.fromStage()).partitionCount() > 1
         && (plan.graph().getStage(channel.toStage()).kind().commitsArrivalOrder()
             || !isCheckedBySender(plan, channel));
   }

@@ -8,7 +8,8 @@ import java.util.Optional;
 /**
  * A job's latest upgrade or repartitioning, unfinished or finished.
  *
- * @param plan becomes the job's plan once its tasks have restored. It is empty after the end.
+ * @param plan becomes the job's plan once its tasks have restored. It is empty after the end. If
+ *     the job is running meanwhile, splits and merges lead to it.
  * @param failure why the change was abandoned, if it was
  * @param failureCode the error code that goes with {@code failure}
  * @param upgrade empty for a repartitioning

@@ -26,6 +26,27 @@ public final class TaskLayouts {
         : Optional.empty();
   }
 
+  /**
+   * Returns {@code newPlan}, which has the graph of {@code oldPlan}, with the old group ids, if
+   * splits and merges can lead to it.
+   */
+  public static Optional<ExecutionPlan> findResizedPlan(
+      ExecutionPlan oldPlan, ExecutionPlan newPlan) {
+    ExecutionPlan resized = reuseGroupIds(newPlan, oldPlan);
+    boolean isReachable =
+        resized.chains().stream()
+            .allMatch(
+                chain -> {
+                  ChainPlan old = oldPlan.getChain(chain.groupId());
+                  return chain.stages().equals(old.stages())
+                      && chain.inboundChannels().equals(old.inboundChannels())
+                      && chain.checkpointed() == old.checkpointed()
+                      && (chain.partitionCount() == old.partitionCount()
+                          || chain.canChangeRanges());
+                });
+    return isReachable ? Optional.of(resized) : Optional.empty();
+  }
+
   /** Gives each chain that has a stage of {@code oldPlan} the id of that stage's group. */
   public static ExecutionPlan reuseGroupIds(ExecutionPlan plan, ExecutionPlan oldPlan) {
     IntUnaryOperator mapId =

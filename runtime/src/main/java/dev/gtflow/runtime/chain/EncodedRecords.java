@@ -1,0 +1,53 @@
+package dev.gtflow.runtime.chain;
+
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Decoder;
+import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.api.codec.Partitioner;
+import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.internal.graph.Channel;
+import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.api.internal.plan.LoadedJob;
+import dev.gtflow.api.internal.plan.OrderOrigins;
+import dev.gtflow.api.internal.plan.StageCode;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.channel.RecordInspector;
+import java.util.Objects;
+
+/** Inspects the encoded records of one channel. Of the job's code, it runs only a key selector. */
+public final class EncodedRecords implements RecordInspector {
+  private final Channel channel;
+  private final boolean carriesOrigin;
+  private final Codec<Object> codec;
+  private final StageCode receiverCode;
+  private final Decoder decoder = new Decoder();
+  private final Encoder keyEncoder = new Encoder();
+
+  public EncodedRecords(ExecutionPlan plan, int channelId, LoadedJob job) {
+    channel = plan.graph().channels().get(channelId);
+    carriesOrigin = OrderOrigins.carriesOrigin(plan, channel);
+    codec = job.getCode(channel.fromStage()).outputCodecs().get(channel.outputIndex());
+    receiverCode = job.getCode(channel.toStage());
+  }
+
+  @Override
+  public boolean isMark(Bytes record) {
+    return channel.type().isComplete() && MarkCodec.readEventTime(record, carriesOrigin).isEmpty();
+  }
+
+  @Override
+  public int computeRoutingHash(Bytes bytes) {
+    try {
+      Object record =
+          codec.readRecord(decoder.reset(bytes.array(), bytes.offset(), bytes.length()));
+      Text key =
+          Invocation.encodeKey(
+              receiverCode.keySelectors().get(channel.inputIndex()).apply(record),
+              Objects.requireNonNull(receiverCode.keyCodec()),
+              keyEncoder);
+      return Partitioner.computeRoutingHash(key.getArray(), key.getOffset(), key.getLength());
+    } catch (Exception e) {
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package dev.gtflow.runtime.task;
+
+import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.runtime.channel.ForwardingCommitter;
+import dev.gtflow.runtime.channel.InputBacklog;
+import dev.gtflow.runtime.checkpoint.CheckpointReplay;
+import dev.gtflow.runtime.checkpoint.Committer;
+import dev.gtflow.runtime.checkpoint.RestoreSource;
+import dev.gtflow.runtime.checkpoint.TaskLog;
+import dev.gtflow.runtime.node.NodeServices;
+import dev.gtflow.runtime.restore.StateImport;
+import dev.gtflow.runtime.restore.TaskRestorer;
+import dev.gtflow.runtime.run.RunContext;
+import dev.gtflow.runtime.spec.TaskSpec;
+import dev.gtflow.runtime.state.KeyedStore;
+import dev.gtflow.runtime.state.StateMemory;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Fills the participants of one epoch, from the task's own log or from those that it replaces. */
+final class StateLoader {
+  private final Task task;
+  private final TaskSpec spec;
+  private final TaskLoop loop;
+  private final HostPort host;
+  private final NodeServices services;
+  private final TaskParts parts;
+  private final StateMemory stateMemory;
+  private final TaskRestorer restorer;
+  private Optional<TaskLog> checkpointLog = Optional.empty();
+  private Optional<KeyedStore> migrationStore = Optional.empty();
+
+  StateLoader(
+      Task task,
+      TaskSpec spec,
+      NodeServices services,
+      HostPort host,
+      TaskParts parts,
+      StateMemory stateMemory) {
+    this.task = task;
+    this.spec = spec;
+    this.services = services;
+    this.host = host;
+    this.parts = parts;
+    this.stateMemory = stateMemory;
+    loop = task.getLoop();
+    restorer = new TaskRestorer(spec, parts.getParticipants(), services.metrics());
+  }
+
+  Optional<TaskLog> findCheckpointLog() {
+    return checkpointLog;
+  }
+
+  CompletableFuture<TaskLog> openLog(LogId id) {
+    return loop.callMainLoop(() -> host.openLog(id).thenApply(log -> new LogBridge(log, loop)));
+  }
+
+  KeyedStore createStore() {
+    RunContext context =
+        new RunPort(services, host, loop, task.getMonitor()).createContext(spec, stateMemory);
+    return new KeyedStore(stateMemory, context, spec.getHashRange(), context.random().nextLong());
+  }
+
+  void closeMigrationStore() {
+    migrationStore.ifPresent(KeyedStore::close);
+    migrationStore = Optional.empty();
+  }
+
+  /** Restores the task, and returns its committer. The log is recovered while the code loads. */
+  CompletableFuture<Committer> restoreTask(CompletableFuture<Void> chainCreated) {
+    CompletableFuture<Void> prepared = chainCreated.thenRun(this::addMissingBacklog);
+    if (!spec.isCheckpointed()) {
+      return prepared.thenCompose(ignored -> finishRestore(createForwardingCommitter()));
+    }
+    // A standby applies the previous owner's checkpoints until it is promoted.
+    CompletableFuture<Void> copied =
+        prepared.thenCompose(
+            ignored ->
+                restorer.copyCheckpoints(index -> loop.callMainLoopNow(host::readCopiedPage)));
+    return openLog(new LogId(spec.id(), LogId.Kind.CHECKPOINT))
+        .thenCombine(copied, (log, ignored) -> log)
+        .thenCompose(this::loadState);
+  }
+
+  /** A drain must count the backlog also if the job's code has not started. */
+  private void addMissingBacklog() {
+    if (spec.findActiveChain().isPresent() && !spec.isClosed()) {
+      parts.getParticipants().putIfAbsent(InputBacklog.SECTION_NAME, new InputBacklog());
+    }
+  }
+
+  private Committer createForwardingCommitter() {
+    if (parts.findComponent(ChainDriver.class).isPresent()) {
+      // As a child, it has no state to import.
+      List.of(Milestone.PREPARED, Milestone.STARTED).forEach(task::reportMilestone);
+    }
+    return new ForwardingCommitter(
+        task.getChannels().getInboundChannels(), task.getChannels().getOutboundChannels());
+  }
+
+  private CompletableFuture<Committer> loadState(TaskLog log) {
+    checkpointLog = Optional.of(log);
+    Optional<ChainDriver> chain = parts.findComponent(ChainDriver.class);
+    chain.ifPresent(driver -> driver.getStore().getLog().permitWrites());
+    if (spec.isImporting() && chain.isPresent()) {
+      return createImport(
+              chain.get(),
+              source -> index -> loop.callMainLoopNow(() -> host.readImportedPage(source, index)))
+          .importGroups(parts.listParentSections())
+          .thenCompose(imported -> restorer.writeSnapshot(log))
+          .thenCompose(this::finishRestore);
+    }
+    if (spec.listUnimportedParents().isEmpty()) {
+      return replayLog(log);
+    }
+    return CheckpointReplay.containsSnapshot(log)
+        .thenCompose(hasSnapshot -> hasSnapshot ? replayLog(log) : importParents(log, chain))
+        .thenApply(
+            committer -> {
+              task.reportMilestone(Milestone.STARTED);
+              return committer;
+            });
+  }
+
+  /** The snapshot precedes all input, so a later epoch needs either the parents or its own log. */
+  private CompletableFuture<Committer> importParents(TaskLog log, Optional<ChainDriver> chain) {
+    ChainDriver driver =
+        chain.orElseThrow(
+            () ->
+                new IllegalStateException(
+                    "a suspended task cannot import the state of its parents"));
+    return loop.callMainLoop(host::prefetchParents)
+        .thenCompose(
+            prefetched -> {
+              task.reportMilestone(Milestone.PREPARED);
+              return createImport(
+                      driver,
+                      parent -> index -> loop.callMainLoopNow(() -> host.readParentPage(parent)))
+                  .importParents(parts.listParentSections());
+            })
+        .thenCompose(imported -> task.finishRestore())
+        .thenCompose(
+            restored -> {
+              driver.adoptImportedEntries();
+              return restorer.writeSnapshot(log);
+            });
+  }
+
+  private CompletableFuture<Committer> replayLog(TaskLog log) {
+    CompletableFuture<Committer> replayed =
+        log.getFirstIndex() == log.getEndIndex()
+            ? restorer.replayLog(log)
+            : loop.callMainLoop(host::acquireReplayPermit)
+                .thenCompose(ignored -> restorer.replayLog(log))
+                .whenComplete(
+                    (committer, failure) -> loop.executeOnMainLoop(host::releaseReplayPermit));
+    return replayed.thenCompose(this::finishRestore);
+  }
+
+  private CompletableFuture<Committer> finishRestore(Committer committer) {
+    return task.finishRestore().thenApply(restored -> committer);
+  }
+
+  private StateImport createImport(
+      ChainDriver driver, Function<TaskId, RestoreSource> checkpointsByTask) {
+    return new StateImport(
+        spec,
+        driver.getOperators(),
+        driver.getStore(),
+        driver.getInputs().getBacklog(),
+        checkpointsByTask,
+        () -> {
+          migrationStore = Optional.of(createStore());
+          return migrationStore.get();
+        });
+  }
+}

@@ -1,0 +1,120 @@
+package dev.gtflow.runtime.task;
+
+import dev.gtflow.protocol.net.Futures;
+import dev.gtflow.runtime.channel.OutboundChannel;
+import dev.gtflow.runtime.checkpoint.SectionNames;
+import dev.gtflow.runtime.spec.TaskSpec;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Ends the parent of a split or merge. The switch in the metadata is irrevocable, so every later
+ * epoch starts closed. See journal/range-changes.md.
+ *
+ * <pre>
+ * OPEN -> FLUSHING -> FROZEN -> FINAL, in the epoch that sees the switch
+ * OPEN -> FROZEN -> FINAL, if that epoch is suspended
+ * RESTORING -> FROZEN -> FINAL, if the switch precedes the end of the restore
+ * </pre>
+ */
+final class TaskClosure {
+  private enum State {
+    OPEN,
+    /** The task is closed before it has restored. */
+    RESTORING,
+    /** No input is processed and no timer fires. The final checkpoint is being written. */
+    FLUSHING,
+    /** Later checkpoints hold only sections that children ignore. Earlier ones may be in flight. */
+    FROZEN,
+    /** The task only delivers its output, serves its sinks, and states its input positions. */
+    FINAL
+  }
+
+  private final Task task;
+  private final TaskSpec spec;
+  private final TaskParts parts;
+  private State state;
+
+  TaskClosure(Task task, TaskSpec spec, TaskParts parts) {
+    this.parts = parts;
+    state = spec.isClosed() ? State.RESTORING : State.OPEN;
+    this.task = task;
+    this.spec = spec;
+  }
+
+  /** Returns whether a checkpoint may still change this section. */
+  boolean mayWriteSection(String name) {
+    return state == State.OPEN
+        || state == State.FLUSHING
+        || name.startsWith(SectionNames.OUTBOUND_CHANNEL_PREFIX)
+        || name.startsWith(SectionNames.SINK_PREFIX);
+  }
+
+  boolean isClosed() {
+    return state != State.OPEN;
+  }
+
+  /** Commits the processed input if it can. Otherwise the last checkpoint is the final one. */
+  void beginClosing() {
+    if (state != State.OPEN) {
+      return;
+    }
+    Optional<CommitScheduler> commits = task.findCommits();
+    if (commits.isEmpty()) {
+      state = State.RESTORING;
+    } else if (task.isActive()) {
+      state = State.FLUSHING;
+      Futures.reportFailure(commits.get().flush().thenRun(this::freezeState));
+    } else {
+      freezeState();
+    }
+  }
+
+  /** An earlier epoch may have been final, so this must precede the first commit. */
+  void finishRestore() {
+    if (state == State.RESTORING) {
+      freezeState();
+    }
+  }
+
+  /** Called after every action of a restored task. */
+  void makeProgress(CommitScheduler commits) {
+    if (state != State.FROZEN || commits.isCommitInFlight()) {
+      return;
+    }
+    state = State.FINAL;
+    parts.getComponents().forEach(TaskComponent::onFinalCheckpoint);
+    task.releaseInput();
+    task.reportMilestone(Milestone.FINAL);
+    // A stopped task has no channels, although its log may hold output.
+    if (spec.findActiveChain().isPresent() || spec.isRetired()) {
+      Futures.reportFailure(
+          TaskLoop.awaitAll(
+                  task.getChannels().getOutboundChannels(),
+                  channel -> deliverOutput(channel, commits))
+              .thenRun(() -> task.reportMilestone(Milestone.FINISHED)));
+    }
+  }
+
+  private void freezeState() {
+    state = State.FROZEN;
+    parts.getParticipants().keySet().removeIf(name -> !mayWriteSection(name));
+    task.disableSnapshots();
+  }
+
+  private CompletableFuture<Void> deliverOutput(OutboundChannel channel, CommitScheduler commits) {
+    String name = spec.plan().graph().getStableChannelName(channel.getDescriptor().id());
+    return channel
+        .flush()
+        .thenCompose(
+            acknowledged -> {
+              if (!spec.isCheckpointed() || channel.getDescriptor().isExactlyOnce()) {
+                return CompletableFuture.<Void>completedFuture(null);
+              }
+              // A later epoch must not repeat records after those of the children.
+              channel.checkpointAcknowledgments();
+              return commits.flush();
+            })
+        .thenRun(() -> task.reportMilestone(Milestone.createDelivered(name)));
+  }
+}

@@ -1,0 +1,56 @@
+package dev.gtflow.runtime.task;
+
+import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
+import dev.gtflow.runtime.restore.ParentSection;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The components of one epoch of a task, and the participants of its checkpoints. */
+final class TaskParts {
+  private final Map<Class<?>, TaskComponent> components = new LinkedHashMap<>();
+  private final Map<String, CheckpointParticipant> participants = new LinkedHashMap<>();
+
+  void addComponent(TaskComponent component) {
+    if (components.putIfAbsent(component.getClass(), component) != null) {
+      throw new IllegalStateException("the task already has a " + component.getClass().getName());
+    }
+  }
+
+  void addParticipant(String sectionName, CheckpointParticipant participant) {
+    if (participants.putIfAbsent(sectionName, participant) != null) {
+      throw new IllegalStateException("section \"" + sectionName + "\" already has an owner");
+    }
+  }
+
+  <C extends TaskComponent> Optional<C> findComponent(Class<C> type) {
+    return Optional.ofNullable(components.get(type)).map(type::cast);
+  }
+
+  Collection<TaskComponent> getComponents() {
+    return components.values();
+  }
+
+  /** Returns the map, by section name, that the task's checkpointer reads. */
+  Map<String, CheckpointParticipant> getParticipants() {
+    return participants;
+  }
+
+  List<ParentSection> listParentSections() {
+    return components.values().stream()
+        .flatMap(component -> component.listParentSections().stream())
+        .toList();
+  }
+
+  void closeComponent(TaskComponent component) {
+    components.remove(component.getClass());
+    component.close();
+  }
+
+  void closeComponents() {
+    components.values().forEach(TaskComponent::close);
+    components.clear();
+  }
+}
