@@ -30,6 +30,7 @@
     <module>simulation</module>
     <module>bench</module>
     <module>connectors/common</module>
+    <module>connectors/iceberg</module>
     <module>connectors/kafka</module>
     <module>connectors/postgresql</module>
     <module>connectors/tests</module>

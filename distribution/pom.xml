@@ -23,6 +23,18 @@
       <artifactId>gtflow-bench</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- Its dependencies come from its target/lib. -->
+    <dependency>
+      <groupId>dev.gtflow</groupId>
+      <artifactId>gtflow-connector-iceberg</artifactId>
+      <version>${project.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <dependency>
       <groupId>dev.gtflow</groupId>
       <artifactId>gtflow-connector-kafka</artifactId>

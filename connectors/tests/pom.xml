@@ -20,6 +20,12 @@
   <dependencies>
     <dependency>
       <groupId>dev.gtflow</groupId>
+      <artifactId>gtflow-connector-iceberg</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.gtflow</groupId>
       <artifactId>gtflow-connector-kafka</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

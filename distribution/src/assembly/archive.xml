@@ -92,6 +92,10 @@
   </files>
   <fileSets>
     <fileSet>
+      <directory>${project.parent.basedir}/connectors/iceberg/target/lib</directory>
+      <outputDirectory>lib/iceberg</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>${project.parent.basedir}/cli/src/main/resources/dev/gtflow/cli/local</directory>
       <outputDirectory>lib</outputDirectory>
     </fileSet>

@@ -49,7 +49,7 @@ import picocli.CommandLine.Option;
       "",
       "More commands, each with its own --help:",
       "  demo, bench      Run the fleet job under load, and check every record.",
-      "  kafka-source, kafka-sink, postgresql-sink",
+      "  kafka-source, kafka-sink, postgresql-sink, iceberg-source, iceberg-sink",
       "",
       "Exit codes: 0 success, 1 failure, 2 bad usage, 3 job or upgrade rejected."
     })

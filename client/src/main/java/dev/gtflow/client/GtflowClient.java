@@ -1,5 +1,6 @@
 package dev.gtflow.client;
 
+import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.api.internal.plan.JobOrigin;
 import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.client.backup.BackupClient;
@@ -109,6 +110,12 @@ public final class GtflowClient implements AutoCloseable {
                 routes.getOrigins().stream()
                     .map(origin -> origin.clusterId() + "/" + origin.jobId())
                     .toList()));
+  }
+
+  /** Returns the job's sources and sinks. For connectors: the type may change in any release. */
+  public JobEndpoints describeEndpoints(String jobName) {
+    return callWithRoutes(
+        jobName, routes -> CompletableFuture.completedFuture(routes.getEndpoints()));
   }
 
   /** Makes a source refuse a producer id from now on. Needs an administration token. */

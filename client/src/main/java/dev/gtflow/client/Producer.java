@@ -194,10 +194,27 @@ public final class Producer implements AutoCloseable {
    * @param tag any value that {@link #getLatestStoredPosition} should return with this record
    */
   public void sendNumbered(long sequence, int tag, byte[] record) {
+    sendRecord(record, 0, record.length, checkSequence(sequence), tag);
+  }
+
+  /** Like {@link #sendNumbered}, for a source whose producers supply the encoded {@code key}. */
+  public void sendNumberedKeyed(long sequence, int tag, byte[] key, byte[] record) {
+    typeChecker.checkEncodedKey(key);
+    typeChecker.checkEncodedRecord(record, 0, record.length);
+    addRecord(
+        Partitioner.computeRoutingHash(key, 0, key.length),
+        record,
+        0,
+        record.length,
+        checkSequence(sequence),
+        tag);
+  }
+
+  private static long checkSequence(long sequence) {
     if (sequence < 0 || sequence == Long.MAX_VALUE) {
       throw new IllegalArgumentException("sequence " + sequence + " must be from 0 to 2^63 - 2");
     }
-    sendRecord(record, 0, record.length, sequence, tag);
+    return sequence;
   }
 
   private void sendRecord(byte[] record, int offset, int length, long sequence, int tag) {

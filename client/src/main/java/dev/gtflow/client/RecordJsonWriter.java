@@ -38,10 +38,16 @@ public final class RecordJsonWriter {
     root = createWriter(schema, true);
   }
 
-  /** Returns JSON that determines the bytes: a decimal with a negative scale gets an exponent. */
-  public static String formatExactly(Schema schema, Bytes record) {
+  /** Returns a writer of the JSON that {@link #formatExactly} returns. */
+  public static RecordJsonWriter createExactWriter(Schema schema) {
     RecordJsonWriter writer = new RecordJsonWriter(schema);
     writer.keepsNegativeScales = true;
+    return writer;
+  }
+
+  /** Returns JSON that determines the bytes: a decimal with a negative scale gets an exponent. */
+  public static String formatExactly(Schema schema, Bytes record) {
+    RecordJsonWriter writer = createExactWriter(schema);
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JsonGenerator generator = new JsonFactory().createGenerator(output)) {
       writer.writeRecord(generator, record.array(), record.offset(), record.length());
@@ -64,7 +70,7 @@ public final class RecordJsonWriter {
                         : Character.toString(Integer.parseInt(match.group(1), 16)));
   }
 
-  void writeRecord(JsonGenerator generator, byte[] array, int offset, int length)
+  public void writeRecord(JsonGenerator generator, byte[] array, int offset, int length)
       throws IOException {
     decoder.reset(array, offset, length);
     root.writeValue(generator);

@@ -26,11 +26,19 @@ record SourceTypeChecker(JobEndpoints.Endpoint source, List<JobEndpoints.SchemaC
 
   /** Another encoding of a key would select another partition, and so reorder its records. */
   void checkKeyCodec(Codec<?> keyCodec) {
+    requireSchema("keys of type ", getSuppliedKeySchema(), keyCodec);
+  }
+
+  void checkEncodedKey(byte[] key) {
+    Encodings.requireValidRecord(getSuppliedKeySchema(), key, 0, key.length);
+  }
+
+  private Schema getSuppliedKeySchema() {
     if (source.keyRule().kind() != SourceKeyRule.Kind.PRODUCER_SUPPLIED) {
       throw new IllegalArgumentException(
           "source \"" + source.name() + "\" takes no key from its producers; use send");
     }
-    requireSchema("keys of type ", source.key().orElseThrow().schema(), keyCodec);
+    return source.key().orElseThrow().schema();
   }
 
   /** Requires the slice to be exactly one value of the source's schema. */

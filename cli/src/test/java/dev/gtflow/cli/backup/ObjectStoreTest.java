@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.github.davidmoten.aws.lw.client.HttpMethod;
+import dev.gtflow.cli.local.ClusterLayout;
 import dev.gtflow.client.backup.ObjectStore;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.testsupport.S3Server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +35,9 @@ class ObjectStoreTest {
   @Test
   void storesObjectsInAnS3Server() throws Exception {
     assumeTrue(S3Server.isInstalled(), "SeaweedFS (weed) is not on the path");
-    try (S3Server server = new S3Server(directory)) {
+    try (S3Server server =
+        new S3Server(
+            directory, ClusterLayout.withFreePorts(S3Server.PORT_PAIR_COUNT, 1).basePort())) {
       Map<String, String> environment = new HashMap<>(server.getEnvironment());
       S3Store.createClient(environment)
           .path("invoices")

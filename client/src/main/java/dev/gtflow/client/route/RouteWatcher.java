@@ -336,7 +336,7 @@ public final class RouteWatcher {
     return failure;
   }
 
-  private JobEndpoints getEndpoints() {
+  public JobEndpoints getEndpoints() {
     if (failure != null) {
       throw failure;
     }

@@ -100,6 +100,10 @@ public final class InvoicingJob implements Job {
             "publisher",
             Completeness.of(Tariff::validFrom, List.of("pricing")));
 
+    if (parameters.getBoolean("archive", false)) {
+      positions.writeTo("positions", Guarantee.unordered().exactlyOnce());
+    }
+
     var tariffsByZone = tariffs.keyBy(Key.ofString("zone"), Tariff::zone);
     var positionsByTruck = positions.keyBy(TRUCK, Position::truck);
     var legs =

@@ -1,6 +1,5 @@
-package dev.gtflow.cli.backup;
+package dev.gtflow.testsupport;
 
-import dev.gtflow.cli.local.ClusterLayout;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,13 +10,17 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** A SeaweedFS server in a temporary directory, on loopback and without telemetry. */
-final class S3Server implements AutoCloseable {
+public final class S3Server implements AutoCloseable {
   private static final List<String> SERVICES = List.of("s3", "master", "volume", "filer");
 
-  private final int basePort = ClusterLayout.withFreePorts(SERVICES.size(), 1).basePort();
+  /** Each service has two consecutive ports. */
+  public static final int PORT_PAIR_COUNT = SERVICES.size();
+
+  private final int basePort;
   private final Process process;
 
-  S3Server(Path directory) throws IOException {
+  public S3Server(Path directory, int basePort) throws IOException {
+    this.basePort = basePort;
     Files.writeString(
         directory.resolve("s3.json"),
         """
@@ -53,12 +56,12 @@ final class S3Server implements AutoCloseable {
             .start();
   }
 
-  static boolean isInstalled() {
+  public static boolean isInstalled() {
     return Stream.of(System.getenv("PATH").split(File.pathSeparator))
         .anyMatch(directory -> Files.isExecutable(Path.of(directory, "weed")));
   }
 
-  Map<String, String> getEnvironment() {
+  public Map<String, String> getEnvironment() {
     return Map.of(
         "AWS_ENDPOINT_URL", "http://127.0.0.1:" + basePort,
         "AWS_ACCESS_KEY_ID", "test-key",
