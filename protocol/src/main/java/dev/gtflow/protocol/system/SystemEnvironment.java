@@ -57,7 +57,9 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     mainLoop = new ExecutorLoop(socketLoop.next(), this::close, haltHandler);
     mainLoop.execute(() -> Futures.setThreadErrorHandler(haltHandler));
     try {
-      network = new SocketNetwork(settings, socketLoop, mainLoop, memoryBudget, haltHandler);
+      network =
+          new SocketNetwork(
+              settings, socketLoop, mainLoop, this::wrapIoLoop, memoryBudget, haltHandler);
       network.listen();
     } catch (IOException | RuntimeException e) {
       close();
@@ -186,6 +188,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     if (disk != null) {
       disk.close();
     }
+  }
+
+  private EventLoop wrapIoLoop(EventLoopGroup group) {
+    return new ExecutorLoop(
+        group.next(), () -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS), haltHandler);
   }
 
   private static void exitJvm(Throwable cause) {

@@ -1,18 +1,13 @@
 package dev.gtflow.protocol.transport;
 
 import dev.gtflow.protocol.env.Cancellable;
-import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.identity.Refusal;
 import dev.gtflow.protocol.net.DisconnectCause;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.MalformedDataException;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
 import java.net.ConnectException;
 import java.util.List;
@@ -24,20 +19,21 @@ import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
-/** One socket: runs the handshake, and then passes frames to the network. */
-final class Connection extends ChannelInboundHandlerAdapter {
-
+/**
+ * The main loop's part of one socket: it runs the handshake, and then passes frames to the network.
+ * Its {@link FrameSocket} does the rest, possibly on another loop.
+ */
+final class Connection {
   private final SocketNetwork network;
   private final Channel channel;
+  private final FrameSocket socket;
   private final @Nullable PeerSession dialedSession;
-  private final FrameDecoder decoder;
   private final long startNanos;
+  private SocketLoop socketLoop;
+  private boolean isMoving;
   private @Nullable Handshake handshake;
   private Cancellable handshakeTimer = Cancellable.NONE;
   private @Nullable PeerSession session;
-  private ConnectionMemory.@Nullable Account memoryAccount;
-  private @Nullable TlsRecordFramer tlsFramer;
-  private boolean hasNewInput;
   private boolean isClosed;
 
   /**
@@ -47,9 +43,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.network = network;
     this.channel = channel;
     this.dialedSession = dialedSession;
-    decoder = new FrameDecoder(network.getMemory()::getPreallocationBytes);
+    socketLoop = network.getMainSocketLoop();
+    socket = new FrameSocket(network, this, channel, socketLoop);
     startNanos = network.getLoop().nowNanos();
     CoalescingIoHandler.expectReply();
+  }
+
+  FrameSocket getSocket() {
+    return socket;
+  }
+
+  /** Returns the loop that has the socket, or is getting it. */
+  SocketLoop getSocketLoop() {
+    return socketLoop;
   }
 
   boolean isInbound() {
@@ -60,31 +66,37 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return startNanos;
   }
 
-  /** Writes as much of the session's queue as the socket accepts, and returns the byte count. */
-  long writeFrames(PeerSession source) {
-    long writtenBytes = 0;
-    while (source.getQueue().getByteCount() > 0 && channel.isWritable()) {
-      int length = (int) Math.min(source.getQueue().getByteCount(), Sockets.TRANSFER_BYTES);
-      ByteBuf buffer = WriteBuffers.acquireBuffer(length);
-      source.getQueue().drainTo(buffer, length);
-      writtenBytes += length;
-      network.countWrite();
-      if (length == Sockets.TRANSFER_BYTES) {
-        CoalescingIoHandler.expectReply();
-      }
-      // BoringSSL reports a corrupt inbound record by failing the next write.
-      channel.writeAndFlush(buffer).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+  /** Has the socket write as much of {@code queue} as it accepts. */
+  void writeFrames(FrameQueue queue) {
+    if (!isMoving) {
+      socketLoop.runFromMainLoop(() -> socket.writeFrames(queue));
     }
-    updateMemoryAccount();
-    return writtenBytes;
+  }
+
+  void scheduleFlush() {
+    if (session != null) {
+      network.scheduleFlush(session);
+    }
+  }
+
+  /** Moves an established socket, unless it is moving already. No frame is lost or reordered. */
+  void moveSocket(SocketLoop target) {
+    if (isMoving || isClosed || target == socketLoop) {
+      return;
+    }
+    isMoving = true;
+    socketLoop.execute(() -> socket.moveTo(target, this::finishMove));
+    socketLoop = target;
   }
 
   void closeSocket() {
-    channel.close();
+    isClosed = true;
+    if (!isMoving) {
+      socketLoop.runFromMainLoop(socket::close);
+    }
   }
 
-  @Override
-  public void channelActive(ChannelHandlerContext context) {
+  void startHandshake() {
     handshakeTimer =
         network
             .getLoop()
@@ -95,6 +107,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                         DisconnectCause.UNREACHABLE,
                         "no handshake within " + Sockets.TIMEOUT_MILLIS + " ms"));
     handshake = network.createHandshake(dialedSession, this::writeHandshakeStep);
+    socket.setMaxFrameBytes(handshake.getMaxStepBytes());
     handshake.start();
     if (dialedSession != null && dialedSession.isProbe()) {
       Futures.onCompletion(
@@ -103,65 +116,30 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  @Override
-  public void channelRead(ChannelHandlerContext context, Object message) {
-    ByteBuf input = (ByteBuf) message;
-    hasNewInput = true;
-    network.countReceivedBytes(input.readableBytes());
-    if (input.readableBytes() == Sockets.TRANSFER_BYTES) {
-      CoalescingIoHandler.expectReply();
+  /** Handles a frame, or the arrival of a part of one if {@code frame} is null. */
+  void handleInput(@Nullable Bytes frame) {
+    if (isClosed) {
+      return;
     }
-    try {
-      while (input.isReadable() && !isClosed && (session == null || !session.isClosed())) {
-        PeerSession receivingSession = session;
-        Bytes frame = readFrame(input);
-        if (receivingSession != null) {
-          long nowNanos = network.getLoop().nowNanos();
-          receivingSession.recordReceive(nowNanos);
-          receivingSession.getCongestion().recordRead(nowNanos, frame != null);
-          if (frame != null) {
-            network.deliverFrame(receivingSession, frame);
-          }
-        }
+    if (session != null) {
+      long nowNanos = network.getLoop().nowNanos();
+      session.recordReceive(nowNanos);
+      session.getCongestion().recordRead(nowNanos, frame != null);
+      if (frame != null) {
+        network.deliverFrame(session, frame);
       }
-    } catch (RuntimeException | Error e) {
-      network.halt(e);
-    } finally {
-      input.release();
+    } else if (handshake != null && frame != null) {
+      continueHandshake(handshake, frame);
     }
   }
 
-  @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    boolean hasPartialRecord = tlsFramer != null && tlsFramer.hasPartialRecord();
-    if (session != null && !session.isClosed() && (hasNewInput || hasPartialRecord)) {
-      network
-          .getSilenceMonitor()
-          .recordRead(session, hasPartialRecord || decoder.getAllocatedBytes() > 0);
-    }
-    if (hasNewInput) {
-      network.countRead();
-    }
-    hasNewInput = false;
-    // A client's probe must not overtake its open connection, which would then count as silent.
-    if (session != null
-        ? session.getPeer().isClient()
-        : handshake != null && handshake.isProbedByClient()) {
-      network.getClientThrottle().recordRead(channel);
-    }
-    updateMemoryAccount();
-  }
-
-  @Override
-  public void channelWritabilityChanged(ChannelHandlerContext context) {
-    if (session != null && channel.isWritable()) {
-      network.scheduleFlush(session);
-      updateMemoryAccount();
+  void handleReadEnd(boolean isWithinFrame) {
+    if (session != null && !isClosed) {
+      network.getSilenceMonitor().recordRead(session, isWithinFrame);
     }
   }
 
-  @Override
-  public void channelInactive(ChannelHandlerContext context) {
+  void handleEndOfInput() {
     close(
         DisconnectCause.CLOSED,
         session == null
@@ -169,10 +147,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
             : "closed by the peer");
   }
 
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+  void handleFailure(Throwable failure) {
     close(
-        failure.getCause() instanceof SSLException
+        failure instanceof MalformedDataException || failure.getCause() instanceof SSLException
             ? classifyInvalidInput()
             : classifyFailure(failure),
         String.valueOf(failure.getMessage()));
@@ -191,26 +168,31 @@ final class Connection extends ChannelInboundHandlerAdapter {
         : DisconnectCause.UNREACHABLE;
   }
 
-  /** Returns the next complete frame, after giving it to the handshake if that is unfinished. */
-  private @Nullable Bytes readFrame(ByteBuf input) {
+  private void finishMove() {
+    isMoving = false;
+    if (isClosed) {
+      closeSocket();
+    } else {
+      scheduleFlush();
+    }
+  }
+
+  private void continueHandshake(Handshake current, Bytes step) {
     try {
-      Bytes frame =
-          decoder.decodeFrame(
-              input, handshake == null ? Network.MAX_FRAME_BYTES : handshake.getMaxStepBytes());
-      Handshake.Result result =
-          frame == null || handshake == null ? null : handshake.handleFrame(frame, mayBeNode());
+      Handshake.Result result = current.handleFrame(step, mayBeNode());
       if (result != null) {
         handshakeTimer.cancel();
         handshake = null;
         completeHandshake(result);
+      } else if (current.isProbedByClient()) {
+        // A client's probe must not overtake its open connection, which would then count as silent.
+        socket.enableThrottle();
       }
-      return frame;
     } catch (MalformedDataException e) {
-      close(classifyInvalidInput(), String.valueOf(e.getMessage()));
+      handleFailure(e);
     } catch (Handshake.RejectedException e) {
       close(e.getDisconnectCause(), String.valueOf(e.getMessage()));
     }
-    return null;
   }
 
   private void completeHandshake(Handshake.Result result) {
@@ -227,24 +209,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
       boolean isClient = result.identity().address().isClient();
       if (isClient) {
         Sockets.enableKeepAlive(channel);
+        socket.enableThrottle();
       }
-      tlsFramer = channel.pipeline().get(TlsRecordFramer.class);
-      memoryAccount = network.getMemory().openAccount(isClient, this::closeForMemory);
+      socket.establish(network.getMemory().openAccount(isClient, this::closeForMemory));
       session = network.attachConnection(this, result.identity());
       network.getAdmission().acceptPeer(session, result);
     }
   }
 
-  private void updateMemoryAccount() {
-    if (memoryAccount != null) {
-      int outputBytes = channel.isWritable() ? 0 : Sockets.TRANSFER_BYTES;
-      int recordBytes = tlsFramer == null ? 0 : tlsFramer.getAllocatedBytes();
-      memoryAccount.setHeldBytes(
-          isClosed ? 0 : recordBytes + decoder.getAllocatedBytes() + outputBytes);
-    }
-  }
-
+  /** Runs on the loop of the socket that has exhausted the memory. */
   private void closeForMemory() {
+    if (!network.isOnMainLoop()) {
+      network.getLoop().execute(this::closeForMemory);
+      return;
+    }
     String detail = "the memory for unfinished transfers is exhausted, and this was the oldest";
     network.reportRefusal(channel.remoteAddress() + ": " + detail);
     close(DisconnectCause.OVERFLOW, detail);
@@ -285,8 +263,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     isClosed = true;
     handshakeTimer.cancel();
-    decoder.dropPartialFrame();
-    updateMemoryAccount();
     if (session != null) {
       network.closeSession(session, cause, detail);
     } else if (dialedSession != null) {
@@ -294,6 +270,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else if (cause.isRejection()) {
       network.reportRefusal(channel.remoteAddress() + ": " + detail);
     }
-    channel.close();
+    closeSocket();
   }
 }

@@ -9,6 +9,7 @@ import java.util.Set;
  * Accounts for what the connections of one network hold: partial frames, and output that their
  * sockets have not accepted. When the budget is exhausted, it closes the clients that have held
  * memory for longest. Nodes are never closed, since their protocols bound what they send.
+ * Thread-safe.
  */
 final class ConnectionMemory {
   /** The most that is allocated for frames before their content arrives, for all connections. */
@@ -30,7 +31,7 @@ final class ConnectionMemory {
             Math.min(budget.getAvailableBytes(), MAX_PREALLOCATED_BYTES - budget.getUsedBytes()));
   }
 
-  /** {@code evictionHandler} must close the connection. */
+  /** {@code evictionHandler} must close the connection. Any socket's loop may run it. */
   Account openAccount(boolean isClient, Runnable evictionHandler) {
     return new Account(isClient, evictionHandler);
   }
@@ -50,7 +51,7 @@ final class ConnectionMemory {
   final class Account {
     private final boolean isClient;
     private final Runnable evictionHandler;
-    private long heldBytes;
+    private volatile long heldBytes;
 
     private Account(boolean isClient, Runnable evictionHandler) {
       this.isClient = isClient;
@@ -58,10 +59,15 @@ final class ConnectionMemory {
     }
 
     void setHeldBytes(long byteCount) {
-      long addedBytes = byteCount - heldBytes;
-      if (addedBytes == 0) {
-        return;
+      if (byteCount != heldBytes) {
+        synchronized (ConnectionMemory.this) {
+          changeHeldBytes(byteCount);
+        }
       }
+    }
+
+    private void changeHeldBytes(long byteCount) {
+      long addedBytes = byteCount - heldBytes;
       heldBytes = byteCount;
       budget.acquireBytes(addedBytes);
       if (!isClient) {

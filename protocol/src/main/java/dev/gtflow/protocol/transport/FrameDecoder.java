@@ -26,10 +26,16 @@ final class FrameDecoder {
   private int frameBytes;
   private int allocatedBytes;
   private int expectedChecksum;
+  private boolean hasChecksums = true;
 
   /** A frame of at most {@code preallocationBytes} is allocated before its content arrives. */
   FrameDecoder(IntSupplier preallocationBytes) {
     this.preallocationBytes = preallocationBytes;
+  }
+
+  /** Ignores the checksum field of later frames. */
+  void disableChecksums() {
+    hasChecksums = false;
   }
 
   /** Returns the memory that the partial frame holds. */
@@ -89,7 +95,7 @@ final class FrameDecoder {
       frame = Bytes.concatenate(fullChunks);
     }
     dropPartialFrame();
-    if (frame.computeChecksum() != expectedChecksum) {
+    if (hasChecksums && frame.computeChecksum() != expectedChecksum) {
       throw new MalformedDataException(
           "checksum mismatch in a frame of " + frame.length() + " bytes");
     }

@@ -7,32 +7,44 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.zip.CRC32C;
 
-/** The frames waiting for one peer's socket. Urgent frames overtake others at a frame boundary. */
+/**
+ * The frames waiting for one peer's socket. Urgent frames overtake others at a frame boundary. The
+ * main loop adds frames, and the socket's loop drains them, without a lock while it copies.
+ */
 final class FrameQueue {
   private final ArrayDeque<List<Bytes>> urgentFrames = new ArrayDeque<>(2);
   private final ArrayDeque<List<Bytes>> normalFrames = new ArrayDeque<>(2);
   private final ArrayDeque<Bytes> startedParts = new ArrayDeque<>(4);
-  private long byteCount;
+  private volatile long byteCount;
 
   long getByteCount() {
     return byteCount;
   }
 
-  /** Queues a frame and returns its size on the wire. */
-  long add(List<Bytes> parts, boolean isUrgent) {
+  static long computeWireBytes(List<Bytes> parts) {
+    return FrameDecoder.HEADER_BYTES + Bytes.sumLengths(parts);
+  }
+
+  synchronized void add(List<Bytes> parts, boolean isUrgent) {
     (isUrgent ? urgentFrames : normalFrames).add(parts);
-    long length = FrameDecoder.HEADER_BYTES + Bytes.sumLengths(parts);
-    byteCount += length;
+    byteCount += computeWireBytes(parts);
+  }
+
+  /** Takes up to {@code maxBytes} off the count, for the caller to drain or to drop. */
+  synchronized long reserveBytes(long maxBytes) {
+    long length = Math.min(byteCount, maxBytes);
+    byteCount -= length;
     return length;
   }
 
-  /** Moves {@code length} queued bytes into {@code target}. */
-  void drainTo(ByteBuf target, int length) {
-    byteCount -= length;
+  /** Moves {@code length} reserved bytes into {@code target}. */
+  void drainTo(ByteBuf target, int length, boolean hasChecksums) {
     int remaining = length;
     while (remaining > 0) {
       if (startedParts.isEmpty()) {
-        startFrame(urgentFrames.isEmpty() ? normalFrames.remove() : urgentFrames.remove());
+        List<Bytes> parts = removeFrame();
+        startedParts.add(hasChecksums ? createHeader(parts) : createHeader(parts, 0));
+        startedParts.addAll(parts);
       }
       Bytes part = startedParts.remove();
       int copied = Math.min(remaining, part.length());
@@ -49,14 +61,17 @@ final class FrameQueue {
     for (Bytes part : parts) {
       checksum.update(part.array(), part.offset(), part.length());
     }
+    return createHeader(parts, (int) checksum.getValue());
+  }
+
+  private static Bytes createHeader(List<Bytes> parts, int checksum) {
     WireWriter header = new WireWriter(FrameDecoder.HEADER_BYTES);
     header.writeFixedInt((int) Bytes.sumLengths(parts));
-    header.writeFixedInt((int) checksum.getValue());
+    header.writeFixedInt(checksum);
     return header.toBytes();
   }
 
-  private void startFrame(List<Bytes> parts) {
-    startedParts.add(createHeader(parts));
-    startedParts.addAll(parts);
+  private synchronized List<Bytes> removeFrame() {
+    return urgentFrames.isEmpty() ? normalFrames.remove() : urgentFrames.remove();
   }
 }

@@ -119,14 +119,20 @@ final class PeerSession {
     connections.add(connection);
   }
 
-  /** Writes as much as the socket accepts, and returns the byte count. */
-  long flush() {
-    return connections.isEmpty() || isClosed ? 0 : connections.get(0).writeFrames(this);
+  List<Connection> getConnections() {
+    return connections;
+  }
+
+  /** Has the socket write as much as it accepts. */
+  void flush() {
+    if (!connections.isEmpty() && !isClosed) {
+      connections.get(0).writeFrames(queue);
+    }
   }
 
   /** Closes the sockets, and returns the byte count of the frames that it drops. */
   long close() {
-    long droppedBytes = queue.getByteCount();
+    long droppedBytes = queue.reserveBytes(Long.MAX_VALUE);
     isClosed = true;
     queue = new FrameQueue();
     connections.forEach(Connection::closeSocket);

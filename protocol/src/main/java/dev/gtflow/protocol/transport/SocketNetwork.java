@@ -25,12 +25,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A {@link Network} on TCP. All frames queued for a peer in one pass of the loop share a write. */
+/**
+ * A {@link Network} on TCP. All frames queued for a peer in one pass of the loop share a write.
+ * Sockets may be on other loops, which use only the counters and the memory accounts here.
+ */
 public final class SocketNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(SocketNetwork.class);
   private static final long REFUSAL_LOG_INTERVAL_SECONDS = 10;
@@ -42,32 +48,39 @@ public final class SocketNetwork implements Network {
   private final NetworkSettings settings;
   private final EventLoopGroup socketLoop;
   private final EventLoop loop;
+  private final Function<EventLoopGroup, EventLoop> loopWrapper;
   private final Consumer<Throwable> haltHandler;
   private final long instanceId = Handshake.createInstanceId();
   private final Dialer dialer;
   private final ConnectionMemory memory;
   private final MemoryBudget queueMemory;
   private final SilenceMonitor silenceMonitor;
-  private final ClientReadThrottle clientThrottle;
+  private final SocketLoop mainSocketLoop;
+  private final SocketBalancer balancer;
   private final PeerAdmission admission;
   private final Map<Peer, PeerSession> sessions = new HashMap<>();
   private final Set<PeerSession> unflushedNodes = new LinkedHashSet<>();
   private final Set<PeerSession> unflushedClients = new LinkedHashSet<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicLong sentByteCount = new AtomicLong();
+  private final AtomicLong receivedByteCount = new AtomicLong();
+  private final AtomicLong writeCount = new AtomicLong();
+  private final AtomicLong readCount = new AtomicLong();
   private @Nullable Receiver receiver;
   private boolean isFlushScheduled;
   private long nextRefusalLogNanos;
   private long nextConnectLogNanos = NEVER;
-  private long queuedBytes;
-  private long sentByteCount;
-  private long receivedByteCount;
-  private long writeCount;
-  private long readCount;
 
-  /** Creates a network on {@code socketLoop}, which {@code loop} must wrap. */
+  /**
+   * Creates a network on {@code socketLoop}, which {@code loop} must wrap.
+   *
+   * @param loopWrapper wraps a new I/O loop, which closing the result must end
+   */
   public SocketNetwork(
       NetworkSettings settings,
       EventLoopGroup socketLoop,
       EventLoop loop,
+      Function<EventLoopGroup, EventLoop> loopWrapper,
       MemoryBudget budget,
       Consumer<Throwable> haltHandler)
       throws IOException {
@@ -78,7 +91,13 @@ public final class SocketNetwork implements Network {
     dialer =
         new Dialer(
             this, socketLoop, settings.tls() == null ? null : settings.tls().createClientContext());
-    clientThrottle = new ClientReadThrottle(loop);
+    this.loopWrapper = loopWrapper;
+    mainSocketLoop = new SocketLoop(socketLoop, loop, loop);
+    // A client's process and threads are its user's.
+    balancer =
+        createBalancer(
+            settings.address().isClient() ? 0 : Sockets.computeMaxIoLoopCount(),
+            SocketBalancer::readCpuNanos);
     admission = new PeerAdmission(this, sessions, settings.address());
     memory = new ConnectionMemory(budget.createShare());
     queueMemory = budget.createShare();
@@ -187,30 +206,53 @@ public final class SocketNetwork implements Network {
 
   @Override
   public long getSentByteCount() {
-    return sentByteCount;
+    return sentByteCount.get();
   }
 
   @Override
   public long getReceivedByteCount() {
-    return receivedByteCount;
+    return receivedByteCount.get();
   }
 
   @Override
   public long getWriteCount() {
-    return writeCount;
+    return writeCount.get();
   }
 
   @Override
   public long getReadCount() {
-    return readCount;
+    return readCount.get();
   }
 
   EventLoop getLoop() {
     return loop;
   }
 
-  ClientReadThrottle getClientThrottle() {
-    return clientThrottle;
+  boolean isOnMainLoop() {
+    return socketLoop.next().inEventLoop();
+  }
+
+  SocketLoop getMainSocketLoop() {
+    return mainSocketLoop;
+  }
+
+  SocketBalancer createBalancer(int maxIoLoopCount, ToLongFunction<Thread> cpuClock) {
+    return new SocketBalancer(
+        mainSocketLoop, maxIoLoopCount, this::createIoLoop, this::listConnections, cpuClock);
+  }
+
+  SocketLoop createIoLoop() {
+    EventLoopGroup group = Sockets.createLoop("gtflow-io");
+    SocketLoop ioLoop = new SocketLoop(group, loopWrapper.apply(group), loop);
+    socketLoop.terminationFuture().addListener(terminated -> ioLoop.close());
+    return ioLoop;
+  }
+
+  /** Returns the established connections. */
+  List<Connection> listConnections() {
+    return sessions.values().stream()
+        .flatMap(session -> session.getConnections().stream())
+        .toList();
   }
 
   Dialer getDialer() {
@@ -233,16 +275,18 @@ public final class SocketNetwork implements Network {
     haltHandler.accept(cause);
   }
 
-  void countWrite() {
-    writeCount++;
+  void countWrite(int byteCount) {
+    writeCount.incrementAndGet();
+    sentByteCount.addAndGet(byteCount);
+    queuedBytes.addAndGet(-byteCount);
   }
 
   void countRead() {
-    readCount++;
+    readCount.incrementAndGet();
   }
 
   void countReceivedBytes(int byteCount) {
-    receivedByteCount += byteCount;
+    receivedByteCount.addAndGet(byteCount);
   }
 
   PeerAdmission getAdmission() {
@@ -291,7 +335,9 @@ public final class SocketNetwork implements Network {
   }
 
   void enqueueFrame(PeerSession session, List<Bytes> parts, boolean isUrgent) {
-    queuedBytes += session.getQueue().add(parts, isUrgent);
+    // Counted first, since the socket's loop may write the frame at once.
+    queuedBytes.addAndGet(FrameQueue.computeWireBytes(parts));
+    session.getQueue().add(parts, isUrgent);
     scheduleFlush(session);
   }
 
@@ -322,7 +368,7 @@ public final class SocketNetwork implements Network {
       return;
     }
     LOG.debug("session to {} ended, {}: {}", session.getPeer(), cause, detail);
-    queuedBytes -= session.close();
+    queuedBytes.addAndGet(-session.close());
     accountQueues();
     try {
       if (receiver != null && !socketLoop.isShuttingDown()) {
@@ -337,15 +383,13 @@ public final class SocketNetwork implements Network {
     for (int count = Math.min(maxCount, unflushed.size()); count > 0; count--) {
       PeerSession session = unflushed.iterator().next();
       unflushed.remove(session);
-      long writtenBytes = session.flush();
-      queuedBytes -= writtenBytes;
-      sentByteCount += writtenBytes;
+      session.flush();
     }
   }
 
   /** Output that the sockets have not accepted leaves less memory for new input. */
-  private void accountQueues() {
-    long addedBytes = queuedBytes - queueMemory.getUsedBytes();
+  synchronized void accountQueues() {
+    long addedBytes = queuedBytes.get() - queueMemory.getUsedBytes();
     if (addedBytes != 0) {
       queueMemory.acquireBytes(addedBytes);
     }
@@ -360,8 +404,9 @@ public final class SocketNetwork implements Network {
     flushFirstSessions(unflushedNodes, Integer.MAX_VALUE);
     flushFirstSessions(unflushedClients, Sockets.CLIENTS_PER_PASS);
     accountQueues();
+    balancer.sampleIfDue(loop.nowNanos());
     long limitBytes = Math.max(MIN_QUEUE_LIMIT_BYTES, queueMemory.getLimitBytes());
-    while (queuedBytes > limitBytes) {
+    while (queuedBytes.get() > limitBytes) {
       PeerSession longest =
           Collections.max(
               sessions.values(),
@@ -386,7 +431,9 @@ public final class SocketNetwork implements Network {
       protected void initChannel(Channel channel) {
         Sockets.configure(channel);
         tlsInstaller.accept(channel);
-        channel.pipeline().addLast(new Connection(SocketNetwork.this, channel, dialedSession));
+        channel
+            .pipeline()
+            .addLast(new Connection(SocketNetwork.this, channel, dialedSession).getSocket());
       }
     };
   }

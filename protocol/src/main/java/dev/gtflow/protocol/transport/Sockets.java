@@ -38,9 +38,9 @@ public final class Sockets {
 
   private static final int CLIENT_KEEPALIVE_SECONDS = 60;
 
-  // One arena of 1 MiB chunks: buffers live only during a transfer, and nodes must stay small.
-  static final ByteBufAllocator ALLOCATOR =
-      new PooledByteBufAllocator(true, 1, 1, 8192, 7, 16, 4, false);
+  private static final int CORES_PER_IO_LOOP = 4;
+  private static final long HEAP_BYTES_PER_IO_LOOP = 256 << 20;
+  private static final int MAX_IO_LOOP_COUNT = 16;
 
   /**
    * Off by default, because it adds up to this delay to most messages. The launcher sets it for
@@ -48,6 +48,11 @@ public final class Sockets {
    */
   private static final long POLL_INTERVAL_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Long.getLong("gtflow.socketPollIntervalMillis", 0));
+
+  // A loop's arena has 1 MiB chunks: buffers live only during a transfer, and nodes must stay
+  // small.
+  static final ByteBufAllocator ALLOCATOR =
+      new PooledByteBufAllocator(true, 1, 1 + computeMaxIoLoopCount(), 8192, 7, 16, 4, false);
 
   private static final RecvByteBufAllocator READ_BUFFERS =
       new SharedReadBuffer().maxMessagesPerRead(8);
@@ -66,6 +71,16 @@ public final class Sockets {
   /** Creates the loop of a process's {@link SocketNetwork}. */
   public static EventLoopGroup createMainLoop() {
     return createLoop("gtflow-main", POLL_INTERVAL_NANOS);
+  }
+
+  /** Returns how many loops may relieve the main loop. A process that polls rarely has none. */
+  static int computeMaxIoLoopCount() {
+    Runtime runtime = Runtime.getRuntime();
+    long count =
+        Math.min(
+            runtime.availableProcessors() / CORES_PER_IO_LOOP,
+            runtime.maxMemory() / HEAP_BYTES_PER_IO_LOOP);
+    return POLL_INTERVAL_NANOS > 0 ? 0 : (int) Math.min(count, MAX_IO_LOOP_COUNT);
   }
 
   static EventLoopGroup createLoop(String threadName, long pollIntervalNanos) {

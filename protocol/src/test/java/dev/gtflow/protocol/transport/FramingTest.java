@@ -78,7 +78,8 @@ class FramingTest {
     queue.add(List.of(Bytes.encodeUtf8("queued")), false);
     ByteBuf stream = drain(queue, 10);
     queue.add(List.of(Bytes.encodeUtf8("urgent")), true);
-    queue.drainTo(stream, (int) queue.getByteCount());
+    queue.drainTo(
+        stream, (int) queue.reserveBytes((int) queue.getByteCount()), /* hasChecksums= */ true);
     List<Bytes> decoded = new ArrayList<>();
     decodeAll(new FrameDecoder(() -> MAX_FRAME_BYTES), stream, decoded);
     assertThat(decoded).map(Bytes::decodeUtf8).containsExactly("started", "urgent", "queued");
@@ -97,7 +98,7 @@ class FramingTest {
 
   private static ByteBuf drain(FrameQueue queue, int length) {
     ByteBuf stream = Unpooled.buffer();
-    queue.drainTo(stream, length);
+    queue.drainTo(stream, (int) queue.reserveBytes(length), /* hasChecksums= */ true);
     return stream;
   }
 
