@@ -120,3 +120,7 @@ The limit is a p99 of about 0.4 s, and the runs are at 3 to 4 times that. Machin
 3. **Ticks spread into 30 to 60 syncs a second,** where 4 to 8 would do.
 4. **Producers and readers are still direct,** and a median node holds 83 connections.
 5. **A stall is the election (2.7 s), the verdict, the takeover (about 2 s each) and twice the steady latency.** Lowering the last shortens every row.
+
+## More spare members, and reads under a lease
+
+The questions: in which hop does a commit wait; what does a quorum of 208 instead of 240 members gain; and what does halving the tick trade?
