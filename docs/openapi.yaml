@@ -128,12 +128,12 @@ paths:
         "503": { $ref: "#/components/responses/Error" }
 components:
   securitySchemes:
-    token: { type: http, scheme: bearer, description: The administration token is valid for every request. }
+    token: { type: http, scheme: bearer, description: "The administration token is valid for every request, and a scoped token for those that its scope covers." }
   responses:
     Error:
       description: |
         - 400: a malformed request, parameter or cursor, an unknown parameter, or a CSV header that does not match the source (`invalid_header`)
-        - 401, 403: an unknown token, or one without the permission
+        - 401, 403: an unknown, expired or revoked token, or one without the permission or scope
         - 404: an unknown path, job, source or sink
         - 409: a sequence gap, a repeat that is too old to compare, or a producer id that was used with other input or through the Java client
         - 410: a cursor before the trimmed start, or a retired producer

@@ -40,6 +40,7 @@ import picocli.CommandLine.Option;
       ReadCommand.class,
       StatusCommand.class,
       StateCommand.class,
+      TokenCommand.class,
       TrimCommand.class,
       SalvageCommand.class,
       ProducersCommand.class,

@@ -15,6 +15,7 @@ import dev.gtflow.control.follower.LeaderChannel;
 import dev.gtflow.control.follower.LeaderInput;
 import dev.gtflow.control.follower.MetadataFeed;
 import dev.gtflow.control.follower.MetadataFollower;
+import dev.gtflow.control.follower.TokenCatalog;
 import dev.gtflow.control.leader.Controller;
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Failover;
@@ -73,6 +74,7 @@ public final class ControlPlane {
   private final LeaderChannel channel;
   private final CommandClient client;
   private final Catalogs catalogs;
+  private final TokenCatalog tokenCatalog;
   private final FaultPublisher faultPublisher;
   private final Prober prober;
   private final LoadReporter loadReporter;
@@ -112,6 +114,7 @@ public final class ControlPlane {
     channel = new LeaderChannel(context, this::findUpstream, follower, this::handleLeaderInput);
     client = new CommandClient(context, channel);
     catalogs = new Catalogs(replica, client);
+    tokenCatalog = new TokenCatalog(client);
     faultPublisher = new FaultPublisher(context, client);
     prober = new Prober(context);
     reachability = new ReachabilityTracker(context, prober, channel, catalogs, faultPublisher);
@@ -211,6 +214,10 @@ public final class ControlPlane {
 
   public JobCatalog getJobCatalog() {
     return catalogs;
+  }
+
+  public TokenCatalog getTokenCatalog() {
+    return tokenCatalog;
   }
 
   public NodeCatalog getNodeCatalog() {

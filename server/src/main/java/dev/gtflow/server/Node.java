@@ -5,6 +5,7 @@ import dev.gtflow.control.ControlPlane;
 import dev.gtflow.control.time.ClockService;
 import dev.gtflow.protocol.admin.AccessState;
 import dev.gtflow.protocol.admin.ClusterStatus;
+import dev.gtflow.protocol.auth.Authenticator;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.JobInfo;
@@ -24,6 +25,9 @@ import dev.gtflow.runtime.sink.SinkPlugin;
 import dev.gtflow.runtime.source.SourcePlugin;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.runtime.upgrade.SourceSamplePlugin;
+import dev.gtflow.server.access.ClientAuthorizer;
+import dev.gtflow.server.access.MessagePolicy;
+import dev.gtflow.server.access.TokenService;
 import dev.gtflow.server.admin.AdminContext;
 import dev.gtflow.server.admin.AdminService;
 import dev.gtflow.server.admin.NodeDrain;
@@ -45,6 +49,7 @@ import dev.gtflow.server.status.StatusCollector;
 import dev.gtflow.server.status.StatusService;
 import dev.gtflow.storage.node.Storage;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -72,9 +77,21 @@ public final class Node {
   private final AdminContext adminContext;
   private final AdminService adminService;
   private final JobCodeCache codeCache;
+  private final TokenService tokens;
+  private final MessagePolicy policy;
   private Set<String> jobNames = Set.of();
 
+  /** Creates a node whose network authenticates clients by itself, as a simulated one does. */
   public Node(Environment environment, NodeSettings settings, ArtifactLoader artifactLoader) {
+    this(environment, settings, artifactLoader, new Authenticator(Map.of()));
+  }
+
+  /** Adds the cluster's scoped tokens to {@code authenticator}. */
+  public Node(
+      Environment environment,
+      NodeSettings settings,
+      ArtifactLoader artifactLoader,
+      Authenticator authenticator) {
     this.settings = settings;
     Messenger messenger = new Messenger(environment);
     messenger.registerMetrics(metrics);
@@ -111,6 +128,15 @@ public final class Node {
     services =
         new NodeServices(
             environment, messenger, cluster, failures, logs, metrics, clockService.getClock());
+    tokens = new TokenService(services, control);
+    authenticator.setScopedTokens(tokens);
+    policy =
+        new MessagePolicy(
+            cluster,
+            jobId ->
+                jobId < control.getMetadata().getJobTable().getNextJobId()
+                    && cluster.findJob(jobId).isEmpty());
+    messenger.setAuthorizer(new ClientAuthorizer(services, authenticator, policy));
     connection = new ClusterConnection(environment, messenger, identity);
 
     selfCheck =
@@ -157,7 +183,8 @@ public final class Node {
                     storage.getDiskUsage(),
                     control.listNodesUnreachableFromClients()));
     statusService =
-        new StatusService(services, control, storage, statuses, identity::listKnownServers);
+        new StatusService(
+            services, control, storage, statuses, identity::listKnownServers, authenticator);
     adminContext = new AdminContext(services, control, artifacts, builder, statuses);
     adminService = new AdminService(adminContext, taskHost);
     cluster.addListener(this::removeMetricsOfDeletedJobs);
@@ -210,6 +237,7 @@ public final class Node {
               routes.start();
               control.setClientJobFinder(routes::listClientJobs);
               adminService.start();
+              tokens.start(adminService::refreshView);
               services
                   .messenger()
                   .serve(
@@ -242,6 +270,13 @@ public final class Node {
 
   public TaskHost getTaskHost() {
     return taskHost;
+  }
+
+  /** Returns the messages of clients that every scoped token is refused, for lack of a rule. */
+  public List<Class<?>> listMessagesWithoutRule() {
+    return services.messenger().listClientMessageTypes().stream()
+        .filter(type -> !policy.hasRule(type))
+        .toList();
   }
 
   public Storage getStorage() {

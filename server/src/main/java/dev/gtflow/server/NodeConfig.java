@@ -6,16 +6,18 @@ import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.Principal;
 import dev.gtflow.protocol.net.ServerAddress;
 import dev.gtflow.protocol.overlay.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -37,6 +39,7 @@ public record NodeConfig(
     Path dataDirectory,
     List<ServerAddress> servers,
     Map<Permission, String> tokens,
+    Map<Permission, String> alternateTokens,
     Optional<TlsFiles> tls,
     Optional<Duration> failureTimeout,
     boolean hasHotStandbys,
@@ -67,6 +70,7 @@ public record NodeConfig(
     NodeRole role = file.findChoice("role", List.of(NodeRole.values())).orElse(NodeRole.SERVER);
     Peer address = readAddress(file, nodeId, role, servers);
     String listenHost = file.findValue("listen.host", text -> text).orElse(address.host());
+    Map<Permission, String> tokens = readTokens(file);
     NodeConfig config =
         new NodeConfig(
             nodeId,
@@ -78,7 +82,8 @@ public record NodeConfig(
             file.findInteger("http.port", 1, MAX_PORT).orElse(address.port() + 1),
             file.getValue("data.directory", file::resolvePath),
             servers,
-            readTokens(file),
+            tokens,
+            readAlternateTokens(file, tokens),
             readTls(file, listenHost),
             file.findInteger("failure.timeout.ms", 500, MAX_DURATION_MILLIS)
                 .map(Duration::ofMillis),
@@ -112,7 +117,7 @@ public record NodeConfig(
   }
 
   public static String getTokenKey(Permission permission) {
-    return "token." + permission.name().toLowerCase(Locale.ROOT);
+    return Principal.of(permission).tokenName();
   }
 
   /** Decides by spelling, not by name resolution, so that every host decides alike. */
@@ -172,17 +177,35 @@ public record NodeConfig(
     Map<Permission, String> tokens = new EnumMap<>(Permission.class);
     for (Permission permission : TOKEN_PERMISSIONS) {
       String key = getTokenKey(permission);
-      String token = file.getText(key);
-      if (token.length() < MIN_TOKEN_LENGTH || tokens.containsValue(token)) {
-        throw file.createError(
-            key
-                + " must have at least "
-                + MIN_TOKEN_LENGTH
-                + " characters and differ from the other tokens");
-      }
-      tokens.put(permission, token);
+      tokens.put(permission, checkToken(file, key, file.getText(key), tokens.values()));
     }
     return Collections.unmodifiableMap(tokens);
+  }
+
+  private static Map<Permission, String> readAlternateTokens(
+      ConfigFile file, Map<Permission, String> tokens) {
+    Map<Permission, String> alternates = new EnumMap<>(Permission.class);
+    List<String> usedTokens = new ArrayList<>(tokens.values());
+    for (Permission permission : TOKEN_PERMISSIONS) {
+      String key = getTokenKey(permission) + ".alternate";
+      file.findValue(key, token -> token)
+          .ifPresent(
+              token -> {
+                alternates.put(permission, checkToken(file, key, token, usedTokens));
+                usedTokens.add(token);
+              });
+    }
+    return Collections.unmodifiableMap(alternates);
+  }
+
+  private static String checkToken(
+      ConfigFile file, String key, String token, Collection<String> otherTokens) {
+    if (token.length() < MIN_TOKEN_LENGTH || otherTokens.contains(token)) {
+      throw file.createError(
+          "%s must have at least %d characters and differ from the other tokens"
+              .formatted(key, MIN_TOKEN_LENGTH));
+    }
+    return token;
   }
 
   private static Optional<TlsFiles> readTls(ConfigFile file, String listenHost) {

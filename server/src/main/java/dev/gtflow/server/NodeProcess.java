@@ -68,13 +68,16 @@ public final class NodeProcess {
             config.address(),
             new Peer(config.listenHost(), config.address().port()),
             config.tokens(),
+            config.alternateTokens(),
             tls);
     environment = SystemEnvironment.createForNode(network, config.dataDirectory(), this::haltNode);
 
     NodeSettings settings = createSettings(config);
     node =
         CompletableFuture.supplyAsync(
-                () -> new Node(environment, settings, JobClassLoader::loadJob),
+                () ->
+                    new Node(
+                        environment, settings, JobClassLoader::loadJob, network.authenticator()),
                 environment.getMainLoop())
             .join();
   }
@@ -206,7 +209,7 @@ public final class NodeProcess {
     TlsSettings tls = network.tls();
     return new HttpServer(
         routes,
-        network::findPermission,
+        network.authenticator(),
         tls == null ? null : tls.createServerContext(ClientAuth.NONE),
         environment.getMemoryBudget(),
         node.getMetrics());

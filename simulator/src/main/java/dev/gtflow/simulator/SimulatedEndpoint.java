@@ -7,7 +7,7 @@ import dev.gtflow.protocol.identity.PeerFilter;
 import dev.gtflow.protocol.identity.ProbeResult;
 import dev.gtflow.protocol.net.DisconnectCause;
 import dev.gtflow.protocol.net.Peer;
-import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.Principal;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireWriter;
@@ -49,7 +49,7 @@ final class SimulatedEndpoint implements Network {
   private final Simulator simulator;
   private final SimulatedNetwork network;
   private final Peer address;
-  private final Permission permission;
+  private final Principal principal;
   private final SimulatedLoop loop;
   private final SimulatedAdmission admission;
   private final Map<Peer, Connection> connections = new LinkedHashMap<>();
@@ -67,12 +67,12 @@ final class SimulatedEndpoint implements Network {
       Simulator simulator,
       SimulatedNetwork network,
       Peer address,
-      Permission permission,
+      Principal principal,
       SimulatedLoop loop) {
     this.simulator = simulator;
     this.network = network;
     this.address = address;
-    this.permission = permission;
+    this.principal = principal;
     this.loop = loop;
     admission = new SimulatedAdmission(loop, address);
   }
@@ -297,7 +297,7 @@ final class SimulatedEndpoint implements Network {
             outbound.isAdmitted = true;
             admission.acceptPeer(sender.admission, outbound.localName);
           }
-          if (receiver != null && !receiver.onFrame(outbound.localName, sender.permission, frame)) {
+          if (receiver != null && !receiver.onFrame(outbound.localName, sender.principal, frame)) {
             throw new AssertionError(
                 address + " received a malformed frame from " + sender.address);
           }

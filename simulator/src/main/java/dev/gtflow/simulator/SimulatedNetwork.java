@@ -3,7 +3,7 @@ package dev.gtflow.simulator;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.protocol.net.Peer;
-import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.Principal;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -187,8 +187,8 @@ public final class SimulatedNetwork {
     return length * byteCostNanos + (startsPacket ? packetCostNanos : 0);
   }
 
-  SimulatedEndpoint attach(Peer address, Permission permission, SimulatedLoop loop) {
-    SimulatedEndpoint endpoint = new SimulatedEndpoint(simulator, this, address, permission, loop);
+  SimulatedEndpoint attach(Peer address, Principal principal, SimulatedLoop loop) {
+    SimulatedEndpoint endpoint = new SimulatedEndpoint(simulator, this, address, principal, loop);
     bindAddress(endpoint);
     return endpoint;
   }

@@ -5,7 +5,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.net.Peer;
-import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.Principal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -38,11 +38,11 @@ public final class SimulatedProcess implements Environment {
   private boolean isAlive = true;
   private boolean isPaused;
 
-  SimulatedProcess(Simulator simulator, Peer address, Permission permission, SimulatedDisk disk) {
+  SimulatedProcess(Simulator simulator, Peer address, Principal principal, SimulatedDisk disk) {
     this.simulator = simulator;
     this.disk = disk;
     mainLoop = new SimulatedLoop(simulator, this);
-    endpoint = simulator.getNetwork().attach(address, permission, mainLoop);
+    endpoint = simulator.getNetwork().attach(address, principal, mainLoop);
     disk.setPowerSwitch(this::losePower);
   }
 

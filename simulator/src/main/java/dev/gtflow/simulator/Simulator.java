@@ -2,6 +2,7 @@ package dev.gtflow.simulator;
 
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.Principal;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.PriorityQueue;
@@ -79,13 +80,18 @@ public final class Simulator {
    * process; the previous one keeps its connections, and can open more.
    */
   public SimulatedProcess startDuplicateNode(Peer address, SimulatedDisk disk) {
-    return new SimulatedProcess(this, address, Permission.NODE, disk);
+    return new SimulatedProcess(this, address, Principal.NODE, disk);
   }
 
   /** Starts a client process with a new address. */
   public SimulatedProcess startClient(Permission permission) {
+    return startClient(Principal.of(permission));
+  }
+
+  /** Starts a client that has authenticated as {@code principal}. */
+  public SimulatedProcess startClient(Principal principal) {
     Peer address = new Peer("client-" + Long.toHexString(random.nextLong()), 0);
-    return new SimulatedProcess(this, address, permission, createDisk());
+    return new SimulatedProcess(this, address, principal, createDisk());
   }
 
   /** Returns the virtual time, including what the running action has been charged. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.bench.load.JobHandle;
 import dev.gtflow.cli.local.ClusterLayout;
+import dev.gtflow.cli.local.LocalNode;
 import dev.gtflow.cli.setup.ClusterFiles;
 import dev.gtflow.client.ClientConfig;
 import dev.gtflow.client.GtflowClient;
@@ -21,6 +22,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -41,11 +43,7 @@ class CredentialsTest {
         .getAdmin()
         .deployJob("count", JobJars.buildJar(CountingJob.class), DeployOptions.DEFAULT)
         .join();
-    List<ServerAddress> servers =
-        scenario.cluster.getNodes().stream()
-            .map(node -> new ServerAddress(node.id(), node.getAddress()))
-            .toList();
-    ClusterFiles.generate(newDirectory, servers, properties);
+    ClusterFiles.generate(newDirectory, listServers(), properties);
     Path configFile = scenario.cluster.getClientConfigFile();
     ClientConfig oldConfig = scenario.job.getConfig();
     ClientConfig newConfig = ClientConfig.load(newDirectory.resolve(configFile.getFileName()));
@@ -77,6 +75,84 @@ class CredentialsTest {
     assertThat(scenario.readSink("count", "counts"))
         .flatMap(batch -> batch.toJson())
         .containsExactly("{\"key\":\"a\",\"count\":1}", "{\"key\":\"a\",\"count\":2}");
+  }
+
+  @Test
+  void replacesTokensAndCertificateNodeByNode() throws Exception {
+    Map<String, String> properties = Map.of("tls", "true");
+    scenario.startCluster(ClusterLayout.withFreePorts(3, 3), properties);
+    scenario
+        .job
+        .getAdmin()
+        .deployJob("count", JobJars.buildJar(CountingJob.class), DeployOptions.DEFAULT)
+        .join();
+    ClusterFiles.generate(newDirectory, listServers(), properties);
+    Path directory = scenario.cluster.getClientConfigFile().getParent();
+    Path nodeFile = directory.resolve(ClusterFiles.NODE_CONFIG_FILE);
+    Path certificate = directory.resolve(ClusterFiles.CERTIFICATE_FILE);
+    String oldNodeConfig = Files.readString(nodeFile);
+    String newNodeConfig = Files.readString(newDirectory.resolve(ClusterFiles.NODE_CONFIG_FILE));
+    String oldCertificate = Files.readString(certificate);
+    String newCertificate = Files.readString(newDirectory.resolve(ClusterFiles.CERTIFICATE_FILE));
+    String oldToken = scenario.job.getConfig().token();
+    String newToken =
+        ClientConfig.load(newDirectory.resolve(ClusterFiles.ADMIN_CLIENT_FILE)).token();
+    Optional<Path> both =
+        Optional.of(
+            Files.writeString(newDirectory.resolve("both.crt"), oldCertificate + newCertificate));
+    Files.writeString(certificate, oldCertificate + newCertificate);
+
+    Files.writeString(nodeFile, oldNodeConfig + selectTokens(newNodeConfig, ".alternate"));
+    restartEachNode(oldToken, both);
+    String otherSettings = oldNodeConfig.replaceAll("(?m)^token\\..*\\n", "");
+    Files.writeString(
+        nodeFile,
+        otherSettings
+            + selectTokens(newNodeConfig, "")
+            + selectTokens(oldNodeConfig, ".alternate"));
+    Files.writeString(certificate, newCertificate + oldCertificate);
+    Files.copy(
+        newDirectory.resolve(ClusterFiles.KEY_FILE),
+        directory.resolve(ClusterFiles.KEY_FILE),
+        StandardCopyOption.REPLACE_EXISTING);
+    restartEachNode(newToken, both);
+    Files.writeString(nodeFile, otherSettings + selectTokens(newNodeConfig, ""));
+    Files.writeString(certificate, newCertificate);
+    Files.copy(
+        newDirectory.resolve(ClusterFiles.ADMIN_CLIENT_FILE),
+        scenario.cluster.getClientConfigFile(),
+        StandardCopyOption.REPLACE_EXISTING);
+    restartEachNode(newToken, both);
+
+    assertRefused(oldToken, both);
+    assertRefused(
+        newToken, Optional.of(Files.writeString(newDirectory.resolve("old.crt"), oldCertificate)));
+    scenario.job.close();
+    scenario.job = new JobHandle(scenario.cluster.getClientConfigFile(), "count");
+    assertThat(scenario.readSink("count", "counts")).flatMap(batch -> batch.toJson()).hasSize(9);
+  }
+
+  /** A line that is sent while a node is down needs both others, whichever files they have. */
+  private void restartEachNode(String token, Optional<Path> tlsAuthority) throws Exception {
+    for (LocalNode node : scenario.cluster.getNodes()) {
+      scenario.cluster.terminateNodes(List.of(node));
+      sendLine(token, tlsAuthority);
+      scenario.cluster.startNodes(List.of(node));
+    }
+  }
+
+  private static String selectTokens(String nodeConfig, String keySuffix) {
+    return nodeConfig
+        .lines()
+        .filter(line -> line.startsWith("token."))
+        .map(line -> line.replaceFirst("=", keySuffix + "=") + "\n")
+        .collect(Collectors.joining());
+  }
+
+  private List<ServerAddress> listServers() {
+    return scenario.cluster.getNodes().stream()
+        .map(node -> new ServerAddress(node.id(), node.getAddress()))
+        .toList();
   }
 
   private void assertRefused(String token, Optional<Path> tlsAuthority) {

@@ -211,6 +211,11 @@ public final class AdminClient {
                     }));
   }
 
+  /** Returns the client for scoped tokens. */
+  public TokenClient getTokenClient() {
+    return new TokenClient(caller);
+  }
+
   private CompletableFuture<JobVersion> findJob(String name) {
     return caller.callAnyServer(
         CHANGE_TIMEOUT, server -> caller.callServer(server, new FindJob(name), JobVersion.class));

@@ -255,6 +255,12 @@ final class PartitionSender {
       handleRefusal(status);
       return;
     }
+    if (status.code() == ProduceStatus.Code.FORBIDDEN) {
+      throw new RequestException(
+          RequestException.FORBIDDEN,
+          "the token does not allow a batch of producer \"%s\"; each line must name an event-time producer that the token has"
+              .formatted(session.producerId));
+    }
     if (status.taskEpoch() < taskEpoch) {
       session.connection.countStaleEpochRejection();
       return;

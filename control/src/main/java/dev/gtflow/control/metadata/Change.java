@@ -1,5 +1,7 @@
 package dev.gtflow.control.metadata;
 
+import dev.gtflow.protocol.auth.ScopedToken;
+import dev.gtflow.protocol.auth.TokenId;
 import dev.gtflow.protocol.cluster.ClockReading;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
@@ -67,6 +69,14 @@ public sealed interface Change {
   /** See {@code NodeCatalog.finalizeUpgrade}. */
   @Tag(41)
   record RaiseFeatureLevel(int level) implements Change {}
+
+  /** See {@code TokenCatalog}. */
+  @Tag(70)
+  record CreateToken(ScopedToken token, long revocationCount) implements Change {}
+
+  /** See {@code TokenCatalog}. */
+  @Tag(71)
+  record RevokeToken(TokenId id) implements Change {}
 
   /** See {@code NodeCatalog}. */
   @Tag(2)

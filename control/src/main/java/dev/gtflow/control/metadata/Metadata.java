@@ -39,7 +39,8 @@ public final class Metadata {
       @Since(FormatLevel.V2) HealthTable.Snapshot health,
       @Since(FormatLevel.V2) Lineage lineage,
       @Since(FormatLevel.V2) int featureLevel,
-      @Since(FormatLevel.V3) ClockSteps clockSteps) {
+      @Since(FormatLevel.V3) ClockSteps clockSteps,
+      @Since(FormatLevel.V4) TokenTable.Snapshot tokens) {
     static final Snapshot EMPTY =
         new Snapshot(
             0,
@@ -60,7 +61,8 @@ public final class Metadata {
             HealthTable.Snapshot.EMPTY,
             Lineage.EMPTY,
             FormatLevel.BASE,
-            ClockSteps.EMPTY);
+            ClockSteps.EMPTY,
+            TokenTable.Snapshot.EMPTY);
   }
 
   private final NodeTable nodes;
@@ -77,12 +79,17 @@ public final class Metadata {
   private Lineage lineage;
   private int featureLevel;
   private ClockSteps clockSteps;
+  private TokenTable tokens;
 
   Metadata(Snapshot snapshot) {
-    this(snapshot, new JobTable(snapshot.jobs()));
+    this(
+        snapshot,
+        new JobTable(snapshot.jobs()),
+        TokenTable.of(Objects.requireNonNullElse(snapshot.tokens(), TokenTable.Snapshot.EMPTY)));
   }
 
-  private Metadata(Snapshot snapshot, JobTable jobs) {
+  private Metadata(Snapshot snapshot, JobTable jobs, TokenTable tokens) {
+    this.tokens = tokens;
     this.jobs = jobs;
     clusterId = snapshot.clusterId();
     featureLevel = Math.max(FormatLevel.BASE, snapshot.featureLevel());
@@ -106,14 +113,15 @@ public final class Metadata {
 
   /** Returns an independent copy, on which the leader tries commands before it proposes them. */
   public Metadata createCopy() {
-    return new Metadata(toSnapshot(Snapshot.EMPTY.jobs()), new JobTable(jobs));
+    return new Metadata(
+        toSnapshot(Snapshot.EMPTY.jobs(), TokenTable.Snapshot.EMPTY), new JobTable(jobs), tokens);
   }
 
   Snapshot toSnapshot() {
-    return toSnapshot(jobs.toSnapshot());
+    return toSnapshot(jobs.toSnapshot(), tokens.toSnapshot());
   }
 
-  private Snapshot toSnapshot(JobTable.Snapshot jobSnapshot) {
+  private Snapshot toSnapshot(JobTable.Snapshot jobSnapshot, TokenTable.Snapshot tokenSnapshot) {
     return new Snapshot(
         clusterId,
         index,
@@ -128,7 +136,8 @@ public final class Metadata {
         health.toSnapshot(),
         lineage,
         featureLevel,
-        clockSteps);
+        clockSteps,
+        tokenSnapshot);
   }
 
   /** Returns a random number that identifies this bootstrap of the cluster, or 0 before it. */
@@ -162,6 +171,10 @@ public final class Metadata {
 
   public ClockSteps getClockSteps() {
     return clockSteps;
+  }
+
+  public TokenTable getTokenTable() {
+    return tokens;
   }
 
   public NodeTable getNodeTable() {
@@ -330,6 +343,13 @@ public final class Metadata {
       return jobs.isCurrentEpoch(failure.task(), failure.epoch())
           ? health.failTask(failure)
           : Outcome.SUCCESS;
+    } else if (change instanceof Change.CreateToken creation) {
+      TokenTable.Update update = tokens.createToken(creation);
+      tokens = update.table();
+      return update.outcome();
+    } else if (change instanceof Change.RevokeToken revocation) {
+      tokens = tokens.revokeToken(revocation.id());
+      return Outcome.SUCCESS;
     } else if (change instanceof Change.SetFault fault) {
       return nodes.setFault(fault);
     } else if (change instanceof Change.RestartTask restart) {

@@ -34,7 +34,22 @@ public record ClusterStatus(
       String dataDirectory,
       String httpUrl,
       boolean controller,
-      DiskUsage disk) {}
+      DiskUsage disk) {
+    public NodeSummary withDisk(DiskUsage newDisk) {
+      return new NodeSummary(
+          id,
+          machine,
+          zone,
+          role,
+          address,
+          pid,
+          state,
+          dataDirectory,
+          httpUrl,
+          controller,
+          newDisk);
+    }
+  }
 
   /** A recent reassignment of one node's tasks. */
   public record FailoverSummary(long timeMillis, String node, String cause, int taskCount) {}

@@ -4,7 +4,7 @@ import dev.gtflow.protocol.identity.PeerFilter;
 import dev.gtflow.protocol.identity.ProbeResult;
 import dev.gtflow.protocol.net.DisconnectListener;
 import dev.gtflow.protocol.net.Peer;
-import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.Principal;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +29,7 @@ public interface Network {
   /** Consumes inbound frames. */
   interface Receiver extends DisconnectListener {
     /** Handles one frame, and returns false if it is malformed, which ends the connection. */
-    boolean onFrame(Peer sender, Permission permission, Bytes frame);
+    boolean onFrame(Peer sender, Principal principal, Bytes frame);
   }
 
   Peer getLocalPeer();

@@ -1,8 +1,12 @@
 package dev.gtflow.protocol.ingest;
 
+import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.WireReader;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * A small producer's batches for several partitions, which any node forwards to their tasks without
@@ -34,5 +38,17 @@ public record BatchBundle(
     if (items.length() + source.sourceName().length() > MAX_BYTES) {
       throw new IllegalArgumentException("items and sourceName exceed " + MAX_BYTES + " bytes");
     }
+  }
+
+  /** Returns the batches, which a proxy needs only to check or refuse them. */
+  public List<ProduceBatch> decodeBatches() {
+    List<ProduceBatch> batches = new ArrayList<>();
+    for (WireReader reader = new WireReader(items); reader.hasRemaining(); ) {
+      TaskId task = new TaskId(source.jobId(), source.groupId(), reader.readVarInt());
+      batches.add(
+          IngestItems.readBatch(
+              new WireReader(reader.readBytes()), new SourcePartition(task, source.sourceName())));
+    }
+    return batches;
   }
 }

@@ -41,7 +41,9 @@ public record ProduceStatus(
     /** The batch's grant is superseded. */
     FENCED,
     /** The batch is malformed, or its predecessor's hash differs. */
-    MISMATCH
+    MISMATCH,
+    /** The token does not allow the source, the producer id or a key. It has no epoch. */
+    FORBIDDEN
   }
 
   /** Creates a refusal that has no sequences. */

@@ -8,6 +8,9 @@ public enum Permission {
   ADMIN,
   PRODUCE,
   READ,
+  /** Only what the scope of one token allows; never a requirement. */
+  SCOPED,
+
   /** As a requirement: any valid token. */
   ANY;
 

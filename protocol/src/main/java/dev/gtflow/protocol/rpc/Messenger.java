@@ -12,6 +12,7 @@ import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.Principal;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.net.Route;
 import dev.gtflow.protocol.wire.Bytes;
@@ -55,17 +56,6 @@ public final class Messenger {
 
   private static final long NO_CALL = 0;
 
-  /** A {@link MessageType}, whose own methods are reflective calls. */
-  private record TypeInfo(int id, boolean urgent, boolean crossesHistories) {}
-
-  private static final ClassValue<TypeInfo> TYPE_INFOS =
-      new ClassValue<>() {
-        @Override
-        protected TypeInfo computeValue(Class<?> type) {
-          return readAnnotation(type);
-        }
-      };
-
   private record Failure(String code, String message) {}
 
   private interface Dispatcher {
@@ -85,6 +75,8 @@ public final class Messenger {
   private final FrameCounters receivedFrames = new FrameCounters("received");
   private FrameRouter router = FrameRouter.NONE;
   private Route inboundRoute = Route.DIRECT;
+  private Principal inboundPrincipal = Principal.NODE;
+  private MessageAuthorizer authorizer = MessageAuthorizer.NO_SCOPED_TOKENS;
   private Predicate<Peer> isOfOtherHistory = peer -> false;
   private IntSupplier featureLevel = () -> FormatLevel.MIN_RUNNING;
 
@@ -209,7 +201,7 @@ public final class Messenger {
       Class<M> type,
       Permission required,
       BiFunction<Peer, M, CompletableFuture<? extends Record>> handler) {
-    boolean isUrgent = getMessageType(type).urgent();
+    boolean isUrgent = TypeInfo.of(type).urgent();
     Dispatcher dispatcher =
         (sender, callId, request) -> {
           Route route = inboundRoute;
@@ -234,7 +226,7 @@ public final class Messenger {
 
   /** Each relay on {@code route} adds a few milliseconds. A large frame is sent directly. */
   public void send(Peer peer, Message message, Route route) {
-    TypeInfo type = getMessageType(message.getClass());
+    TypeInfo type = TypeInfo.of(message.getClass());
     transmit(peer, type.id(), NO_CALL, message, type.urgent(), route);
   }
 
@@ -265,6 +257,23 @@ public final class Messenger {
     this.isOfOtherHistory = isOfOtherHistory;
   }
 
+  /** Returns the sender's token while the handler of its message runs. */
+  public Principal getInboundPrincipal() {
+    return inboundPrincipal;
+  }
+
+  public void setAuthorizer(MessageAuthorizer authorizer) {
+    this.authorizer = authorizer;
+  }
+
+  /** Returns the types that have a handler, and need no node token. */
+  public List<Class<?>> listClientMessageTypes() {
+    return handlers.values().stream()
+        .filter(handler -> handler.required() != Permission.NODE)
+        .<Class<?>>map(Handler::type)
+        .toList();
+  }
+
   public void setRouter(FrameRouter router) {
     this.router = router;
   }
@@ -273,7 +282,7 @@ public final class Messenger {
   public void deliverForwardedFrame(Peer origin, Bytes frame, Route route) {
     inboundRoute = route;
     try {
-      receiver.onFrame(origin, Permission.NODE, frame);
+      receiver.onFrame(origin, Principal.NODE, frame);
     } finally {
       inboundRoute = Route.DIRECT;
     }
@@ -299,7 +308,7 @@ public final class Messenger {
   /** The response takes {@code route} too, unless it is large. */
   public <R extends Record> CompletableFuture<R> call(
       Peer peer, Message request, Class<R> responseType, long timeoutNanos, Route route) {
-    TypeInfo type = getMessageType(request.getClass());
+    TypeInfo type = TypeInfo.of(request.getClass());
     CompletableFuture<R> future = new CompletableFuture<>();
     long callId =
         calls.add(
@@ -314,27 +323,12 @@ public final class Messenger {
   }
 
   private void register(Handler handler) {
-    int typeId = getMessageType(handler.type()).id();
+    int typeId = TypeInfo.of(handler.type()).id();
     Handler previous = handlers.putIfAbsent(typeId, handler);
     if (previous != null) {
       throw new IllegalStateException(
           "message type " + typeId + " already has a handler, for " + previous.type().getName());
     }
-  }
-
-  private static TypeInfo getMessageType(Class<?> type) {
-    return TYPE_INFOS.get(type);
-  }
-
-  private static TypeInfo readAnnotation(Class<?> type) {
-    MessageType messageType = type.getAnnotation(MessageType.class);
-    if (messageType == null || messageType.id() <= Network.KEEPALIVE_FRAME_TYPE) {
-      throw new IllegalArgumentException(
-          type.getName()
-              + " needs a @MessageType with an id above "
-              + Network.KEEPALIVE_FRAME_TYPE);
-    }
-    return new TypeInfo(messageType.id(), messageType.urgent(), messageType.crossesHistories());
   }
 
   private void respond(
@@ -408,7 +402,7 @@ public final class Messenger {
   private BitSet forwardMulticast(
       List<Peer> peers, List<? extends Message> messages, int commonCount, Route route) {
     Message first = messages.get(0);
-    TypeInfo type = getMessageType(first.getClass());
+    TypeInfo type = TypeInfo.of(first.getClass());
     int level = featureLevel.getAsInt();
     WireWriter prefix = new WireWriter();
     writeHeader(prefix, level, type.id(), NO_CALL);
@@ -462,7 +456,7 @@ public final class Messenger {
 
   private final class FrameReceiver implements Network.Receiver {
     @Override
-    public boolean onFrame(Peer sender, Permission permission, Bytes frame) {
+    public boolean onFrame(Peer sender, Principal principal, Bytes frame) {
       WireReader reader = new WireReader(frame);
       int typeId;
       long callId;
@@ -488,7 +482,7 @@ public final class Messenger {
         Class<?> bodyType =
             typeId <= FAILURE_TYPE
                 ? findResponseType(sender, typeId, callId)
-                : admitMessage(sender, permission, typeId, callId);
+                : admitMessage(sender, principal.permission(), typeId, callId);
         if (bodyType == null) {
           return true;
         }
@@ -498,8 +492,28 @@ public final class Messenger {
         return false;
       }
       receivedFrames.countFrame(body.getClass(), frame.length());
-      deliver(sender, typeId, callId, body);
+      if (sender.isClient() && typeId > FAILURE_TYPE) {
+        deliverFromClient(sender, principal, typeId, callId, (Message) body);
+      } else {
+        deliver(sender, typeId, callId, body);
+      }
       return true;
+    }
+
+    private void deliverFromClient(
+        Peer sender, Principal principal, int typeId, long callId, Message message) {
+      try {
+        authorizer.authorizeMessage(sender, principal, message);
+      } catch (RequestException e) {
+        sendFailure(sender, callId, e, Route.DIRECT);
+        return;
+      }
+      inboundPrincipal = principal;
+      try {
+        deliver(sender, typeId, callId, message);
+      } finally {
+        inboundPrincipal = Principal.NODE;
+      }
     }
 
     private @Nullable Class<?> findResponseType(Peer sender, int typeId, long callId) {
@@ -515,7 +529,11 @@ public final class Messenger {
         refuseUnknownType(sender, typeId, callId);
         return null;
       }
-      if (!permission.includes(handler.required())) {
+      // The authorizer decides on a scoped token's message once that is decoded.
+      boolean isScopedClient = permission == Permission.SCOPED && sender.isClient();
+      if (isScopedClient
+          ? handler.required() == Permission.NODE
+          : permission == Permission.SCOPED || !permission.includes(handler.required())) {
         String message =
             handler.type().getSimpleName()
                 + " requires a token with permission "
@@ -532,7 +550,7 @@ public final class Messenger {
       // The router has compared the histories, and the sender's handshake may be long past.
       if (inboundRoute == Route.DIRECT
           && isOfOtherHistory.test(sender)
-          && !getMessageType(handler.type()).crossesHistories()) {
+          && !TypeInfo.of(handler.type()).crossesHistories()) {
         String message = sender + " and " + getLocalPeer() + " have different history ids";
         sendFailure(
             sender,

@@ -1,5 +1,8 @@
 package dev.gtflow.protocol.transport;
 
+import dev.gtflow.protocol.auth.Authenticator;
+import dev.gtflow.protocol.auth.TokenId;
+import dev.gtflow.protocol.auth.TokenSecret;
 import dev.gtflow.protocol.identity.Membership;
 import dev.gtflow.protocol.identity.PeerPolicy;
 import dev.gtflow.protocol.identity.ProcessIdentity;
@@ -7,16 +10,17 @@ import dev.gtflow.protocol.identity.Refusal;
 import dev.gtflow.protocol.net.DisconnectCause;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.Principal;
+import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.Tag;
 import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.protocol.wire.WireWriter;
-import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
-import java.util.Map;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -42,7 +46,7 @@ final class Handshake {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** An authenticated process. {@code instanceId} differs for each run at one address. */
-  record Identity(Peer address, long instanceId, Permission permission) {}
+  record Identity(Peer address, long instanceId, Principal principal) {}
 
   /**
    * The outcome of an authenticated handshake.
@@ -87,12 +91,18 @@ final class Handshake {
 
   @Tag(1)
   private record Hello(
-      ProcessIdentity process, long instanceId, int targetPort, boolean isProbe, Bytes nonce)
+      ProcessIdentity process,
+      long instanceId,
+      int targetPort,
+      boolean isProbe,
+      TokenId token,
+      Bytes nonce)
       implements Step {}
 
   @Tag(0)
   private record Challenge(ProcessIdentity process, long instanceId, Bytes nonce) implements Step {}
 
+  /** The caller's {@code mac} is XORed with its key, which the verifier alone does not give. */
   @Tag(2)
   private record Proof(Admission admission, byte[] mac) implements Step {}
 
@@ -140,6 +150,7 @@ final class Handshake {
               instanceId,
               target.getPeer().port(),
               target.isProbe(),
+              TokenSecret.parse(settings.token()).id(),
               createNonce());
       sendStep(hello);
     }
@@ -183,18 +194,22 @@ final class Handshake {
   private @Nullable Result continueConnecting(Step step, PeerSession session)
       throws RejectedException {
     Peer node = session.getPeer();
+    TokenSecret token = TokenSecret.parse(settings.token());
     if (challenge == null && step instanceof Challenge received) {
       challenge = received;
       localRefusal =
           session.isProbe() ? Optional.empty() : policy.findRefusal(node, received.process());
-      sendProof(settings.token(), "connect", new Admission(localRefusal, Optional.empty()));
+      Admission admission = new Admission(localRefusal, Optional.empty());
+      byte[] mac = computeMac(token.computeVerifier(), "connect", admission);
+      sendStep(new Proof(admission, xorBytes(mac, token.computeKey())));
       return null;
     }
     if (challenge != null
         && step instanceof Proof proof
-        && isValid(proof, settings.token(), "accept")) {
+        && MessageDigest.isEqual(
+            proof.mac(), computeMac(token.computeVerifier(), "accept", proof.admission()))) {
       return new Result(
-          new Identity(node, challenge.instanceId(), Permission.NODE),
+          new Identity(node, challenge.instanceId(), Principal.NODE),
           challenge.process(),
           Objects.requireNonNull(hello).process(),
           localRefusal,
@@ -215,32 +230,40 @@ final class Handshake {
       sendStep(challenge);
       return null;
     }
-    for (Map.Entry<Permission, String> accepted : settings.acceptedTokens().entrySet()) {
-      if (step instanceof Proof proof && isValid(proof, accepted.getValue(), "connect")) {
-        if (accepted.getKey() == Permission.NODE
+    for (Authenticator.Candidate candidate : listCandidates(hello.token())) {
+      if (step instanceof Proof proof && provesKey(proof, candidate.verifier())) {
+        if (candidate.principal().permission() == Permission.NODE
             ? !mayBeNode
             : !hello.process().address().isClient()) {
           throw reject("a node needs the node token and, with TLS, a node certificate");
         }
-        return answerProof(hello, proof, accepted.getKey(), accepted.getValue());
+        return answerProof(hello, proof, candidate.principal(), candidate.verifier());
       }
     }
-    throw reject("the token is not valid for this cluster");
+    throw reject(Authenticator.INVALID_TOKEN_MESSAGE);
+  }
+
+  /** A node that cannot tell closes the connection without a rejection, so the caller retries. */
+  private List<Authenticator.Candidate> listCandidates(TokenId id) throws RejectedException {
+    try {
+      return settings.authenticator().listCandidates(id);
+    } catch (RequestException e) {
+      throw new RejectedException(DisconnectCause.CLOSED, e.getMessage());
+    }
   }
 
   /** Returns null for a probe, whose caller closes the connection. */
   private @Nullable Result answerProof(
-      Hello caller, Proof proof, Permission permission, String token) {
+      Hello caller, Proof proof, Principal principal, Bytes verifier) {
     if (caller.isProbe()) {
-      sendProof(
-          token, "accept", new Admission(Optional.empty(), Optional.of(policy.getMembership())));
+      sendProof(verifier, new Admission(Optional.empty(), Optional.of(policy.getMembership())));
       return null;
     }
     ProcessIdentity remote = caller.process();
-    Identity identity = new Identity(remote.address(), caller.instanceId(), permission);
+    Identity identity = new Identity(remote.address(), caller.instanceId(), principal);
     localRefusal =
         policy.findRefusal(remote.address(), remote).or(() -> addressCheck.apply(identity));
-    sendProof(token, "accept", new Admission(localRefusal, Optional.empty()));
+    sendProof(verifier, new Admission(localRefusal, Optional.empty()));
     return new Result(
         identity,
         remote,
@@ -250,8 +273,8 @@ final class Handshake {
         Optional.empty());
   }
 
-  private void sendProof(String token, String side, Admission admission) {
-    sendStep(new Proof(admission, computeMac(token, side, admission)));
+  private void sendProof(Bytes verifier, Admission admission) {
+    sendStep(new Proof(admission, computeMac(verifier, "accept", admission)));
   }
 
   private boolean isLocalPort(int port) {
@@ -259,11 +282,21 @@ final class Handshake {
         || port == Objects.requireNonNull(settings.bindAddress()).port();
   }
 
-  private boolean isValid(Proof proof, String token, String side) {
-    return MessageDigest.isEqual(proof.mac(), computeMac(token, side, proof.admission()));
+  private boolean provesKey(Proof proof, Bytes verifier) {
+    byte[] mac = computeMac(verifier, "connect", proof.admission());
+    return proof.mac().length == mac.length
+        && TokenSecret.matchesVerifier(xorBytes(mac, proof.mac()), verifier);
   }
 
-  private byte[] computeMac(String token, String side, Admission admission) {
+  private static byte[] xorBytes(byte[] left, byte[] right) {
+    byte[] result = new byte[left.length];
+    for (int index = 0; index < result.length; index++) {
+      result[index] = (byte) (left[index] ^ right[index]);
+    }
+    return result;
+  }
+
+  private byte[] computeMac(Bytes verifier, String side, Admission admission) {
     WireWriter transcript = new WireWriter();
     transcript.writeString(side);
     WireFormat.of(Admission.class).write(transcript, admission);
@@ -271,9 +304,7 @@ final class Handshake {
     WireFormat.of(Step.class).write(transcript, Objects.requireNonNull(challenge));
     try {
       Mac mac = Mac.getInstance(MAC_ALGORITHM);
-      // The prefix keeps an empty token from being an invalid key.
-      mac.init(
-          new SecretKeySpec(("gtflow:" + token).getBytes(StandardCharsets.UTF_8), MAC_ALGORITHM));
+      mac.init(new SecretKeySpec(verifier.toArray(), MAC_ALGORITHM));
       return mac.doFinal(transcript.toBytes().toArray());
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("this JVM lacks " + MAC_ALGORITHM, e);

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.identity.ProcessIdentity;
 import dev.gtflow.protocol.net.Peer;
-import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -85,8 +85,8 @@ final class PeerSession {
     return identity == null || identity.equals(candidate);
   }
 
-  Permission getPermission() {
-    return Objects.requireNonNull(identity).permission();
+  Principal getPrincipal() {
+    return Objects.requireNonNull(identity).principal();
   }
 
   long getLastReceiveNanos() {

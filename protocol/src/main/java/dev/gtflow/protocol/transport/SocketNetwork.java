@@ -329,7 +329,7 @@ public final class SocketNetwork implements Network {
     } else if (frame.array()[frame.offset()] == KEEPALIVE_FRAME_TYPE) {
       silenceMonitor.handleKeepalive(session, frame);
     } else if (receiver != null
-        && !receiver.onFrame(session.getPeer(), session.getPermission(), frame)) {
+        && !receiver.onFrame(session.getPeer(), session.getPrincipal(), frame)) {
       closeSession(session, DisconnectCause.MALFORMED, "the peer sent a malformed message");
     }
   }

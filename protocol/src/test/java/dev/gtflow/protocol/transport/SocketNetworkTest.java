@@ -2,6 +2,7 @@ package dev.gtflow.protocol.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.protocol.auth.Authenticator;
 import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
@@ -157,7 +158,9 @@ class SocketNetworkTest {
   @Test
   void refusesAClientThatClaimsANodeAddress() throws IOException {
     Endpoint client =
-        startClient(new NetworkSettings(findFreeAddress(), null, "produce-token", Map.of(), null));
+        startClient(
+            new NetworkSettings(
+                findFreeAddress(), null, "produce-token", new Authenticator(Map.of()), null));
     assertThat(client.callForFailure(address, greeting))
         .hasMessageContaining("needs the node token");
   }

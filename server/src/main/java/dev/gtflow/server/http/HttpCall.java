@@ -1,6 +1,7 @@
 package dev.gtflow.server.http;
 
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.server.access.Caller;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -23,7 +24,12 @@ public record HttpCall(
     Executor executor,
     HttpMemory memory,
     CompletableFuture<Void> disconnection,
-    boolean isStalled) {
+    boolean isStalled,
+    Optional<Caller> caller) {
+  /** Only a route without a permission has none. */
+  public Caller getCaller() {
+    return caller.orElseThrow();
+  }
 
   /** Returns the decoded path segment that the route's template calls {@code name}. */
   public String getPathParameter(String name) {

@@ -2,7 +2,9 @@ package dev.gtflow.server.http;
 
 import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.net.Futures;
+import dev.gtflow.protocol.net.Principal;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.server.access.Caller;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -16,6 +18,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,11 +45,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     boolean isAnswered;
   }
 
+  private static final int TOKEN_REVIEW_SECONDS = 2;
+
   private final HttpRouter router;
   private final HttpMemory memory;
   private final HttpMemory.Lease lease;
   private final Counter stallCounter;
   private Exchange exchange = new Exchange();
+
+  /** The token of the latest request, if it is scoped. */
+  private @Nullable Principal scopedPrincipal;
+
+  private boolean isReviewScheduled;
 
   HttpConnection(HttpRouter router, HttpMemory memory, Counter stallCounter) {
     this.router = router;
@@ -103,6 +113,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void acceptHead(ChannelHandlerContext context, HttpRequest request) {
     exchange.isKeepAlive = HttpUtil.isKeepAlive(request);
     exchange.match = router.matchRequest(request);
+    scopedPrincipal =
+        exchange.match.caller().map(Caller::principal).filter(Principal::isScoped).orElse(null);
+    scheduleTokenReview(context);
     lease.beginRequest(exchange.match.hashProducer());
     long declaredLength = HttpUtil.getContentLength(request, 0L);
     checkBodyLength(declaredLength);
@@ -155,6 +168,25 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       action.run();
     } else {
       context.channel().config().setAutoRead(false);
+    }
+  }
+
+  /** A revocation must also end a long poll, a slow upload or an idle connection. */
+  private void scheduleTokenReview(ChannelHandlerContext context) {
+    if (scopedPrincipal != null && !isReviewScheduled && context.channel().isActive()) {
+      isReviewScheduled = true;
+      context
+          .executor()
+          .schedule(() -> reviewToken(context), TOKEN_REVIEW_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+
+  private void reviewToken(ChannelHandlerContext context) {
+    isReviewScheduled = false;
+    if (scopedPrincipal != null && !router.isValid(scopedPrincipal)) {
+      context.close();
+    } else {
+      scheduleTokenReview(context);
     }
   }
 

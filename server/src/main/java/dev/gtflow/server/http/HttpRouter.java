@@ -1,8 +1,11 @@
 package dev.gtflow.server.http;
 
+import dev.gtflow.protocol.auth.Authenticator;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.Principal;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.server.access.Caller;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -15,7 +18,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +32,8 @@ final class HttpRouter {
       HttpRoute route,
       Map<String, String> pathParameters,
       Map<String, String> queryParameters,
-      Charset charset) {
+      Charset charset,
+      Optional<Caller> caller) {
 
     /** Returns a hash that is equal for all requests of one producer to one source. */
     int hashProducer() {
@@ -52,7 +55,8 @@ final class HttpRouter {
                   executor,
                   memory,
                   disconnection,
-                  isStalled))
+                  isStalled,
+                  caller))
           .thenCompose(
               call -> {
                 BodyEncoding.checkCharset(body, charset);
@@ -63,9 +67,9 @@ final class HttpRouter {
   }
 
   private final List<HttpRoute> routes;
-  private final Function<String, Optional<Permission>> authenticator;
+  private final Authenticator authenticator;
 
-  HttpRouter(List<HttpRoute> routes, Function<String, Optional<Permission>> authenticator) {
+  HttpRouter(List<HttpRoute> routes, Authenticator authenticator) {
     this.routes = routes;
     this.authenticator = authenticator;
   }
@@ -87,12 +91,11 @@ final class HttpRouter {
           continue;
         }
         if (route.method().equals(request.method().name())) {
-          authorizeRequest(request, route.permission());
+          Optional<Caller> caller = authenticateRequest(request, route.permission());
+          Map<String, String> query = collectParameters(uri, route);
+          caller.ifPresent(each -> checkScope(each, route, parameters.get(), query));
           return new Match(
-              route,
-              parameters.get(),
-              collectParameters(uri, route),
-              BodyEncoding.checkHeaders(request.headers()));
+              route, parameters.get(), query, BodyEncoding.checkHeaders(request.headers()), caller);
         }
         allowedMethods.add(route.method());
       }
@@ -132,26 +135,49 @@ final class HttpRouter {
     return parameters;
   }
 
-  private void authorizeRequest(HttpRequest request, @Nullable Permission required) {
+  /** Returns whether a connection on which {@code principal} has authenticated may stay open. */
+  boolean isValid(Principal principal) {
+    return authenticator.isValid(principal);
+  }
+
+  private Optional<Caller> authenticateRequest(HttpRequest request, @Nullable Permission required) {
     if (required == null) {
-      return;
+      return Optional.empty();
     }
     String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-    Optional<Permission> granted =
-        header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
-            ? authenticator.apply(header.substring(BEARER_PREFIX.length()).strip())
-            : Optional.empty();
-    if (granted.isEmpty()) {
+    Optional<Caller> caller;
+    try {
+      caller =
+          Optional.of(header)
+              .filter(text -> text.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length()))
+              .map(text -> text.substring(BEARER_PREFIX.length()).strip())
+              .flatMap(authenticator::authenticateBearer)
+              .map(principal -> Caller.of(principal, authenticator));
+    } catch (RequestException e) {
+      throw new HttpException(e.isTransient() ? 503 : 401, e.getCode(), e.getMessage());
+    }
+    if (caller.isEmpty()) {
       throw new HttpException(
           401,
           RequestException.UNAUTHENTICATED,
-          "send the header \"Authorization: Bearer TOKEN\" with a token of this cluster");
+          "send the header \"Authorization: Bearer TOKEN\" with a token of this cluster that has neither expired nor been revoked");
     }
-    if (!granted.get().includes(required)) {
+    Permission granted = caller.get().principal().permission();
+    if (granted != Permission.SCOPED && !granted.includes(required)) {
       throw new HttpException(
           403,
           RequestException.FORBIDDEN,
-          "this endpoint requires permission " + required + ", but the token has " + granted.get());
+          "this endpoint requires permission " + required + ", but the token has " + granted);
+    }
+    return caller;
+  }
+
+  private static void checkScope(
+      Caller caller, HttpRoute route, Map<String, String> path, Map<String, String> query) {
+    try {
+      route.scopeCheck().checkRequest(caller, path, query);
+    } catch (RequestException e) {
+      throw new HttpException(403, e.getCode(), e.getMessage());
     }
   }
 
@@ -159,6 +185,9 @@ final class HttpRouter {
     RequestException failure = RequestException.from(cause);
     if (failure instanceof HttpException refusal) {
       return refusal.toReply();
+    }
+    if (failure.getCode().equals(RequestException.FORBIDDEN)) {
+      return HttpReply.createError(403, failure.getCode(), failure.getMessage());
     }
     if (failure.isTransient()) {
       return HttpReply.createError(503, RequestException.UNAVAILABLE, failure.getMessage());

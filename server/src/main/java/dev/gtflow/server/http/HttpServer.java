@@ -1,10 +1,10 @@
 package dev.gtflow.server.http;
 
+import dev.gtflow.protocol.auth.Authenticator;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Peer;
-import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.transport.AcceptLimiter;
 import dev.gtflow.protocol.transport.Sockets;
 import dev.gtflow.protocol.transport.TlsAcceptor;
@@ -21,9 +21,7 @@ import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Serves {@link HttpRoute}s on a thread of its own, so that HTTP never delays the main loop. */
@@ -52,7 +50,7 @@ public final class HttpServer implements AutoCloseable {
   /** The {@code authenticator} maps a bearer token to its permission. */
   public HttpServer(
       List<HttpRoute> routes,
-      Function<String, Optional<Permission>> authenticator,
+      Authenticator authenticator,
       @Nullable SslContext tls,
       MemoryBudget nodeMemory,
       Metrics metrics) {

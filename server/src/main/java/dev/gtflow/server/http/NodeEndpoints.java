@@ -36,10 +36,13 @@ public final class NodeEndpoints {
   }
 
   public List<HttpRoute> listRoutes() {
+    HttpRoute.ScopeCheck statusCheck = (caller, path, query) -> caller.requireStatus();
     return List.of(
         new HttpRoute("GET", "/health", null, this::checkHealth),
-        new HttpRoute("GET", "/v1/status", Permission.READ, this::getStatus),
-        new HttpRoute("GET", "/metrics", Permission.READ, this::getMetrics));
+        new HttpRoute("GET", "/v1/status", Permission.READ, this::getStatus)
+            .withScopeCheck(statusCheck),
+        new HttpRoute("GET", "/metrics", Permission.READ, this::getMetrics)
+            .withScopeCheck(statusCheck));
   }
 
   private CompletableFuture<HttpReply> checkHealth(HttpCall call) {
@@ -58,7 +61,9 @@ public final class NodeEndpoints {
   private CompletableFuture<HttpReply> getStatus(HttpCall call) {
     return CompletableFuture.supplyAsync(statusSupplier, mainLoop)
         .thenCompose(status -> status)
-        .thenApplyAsync(status -> HttpReply.createJson(200, status), call.executor());
+        .thenApplyAsync(
+            status -> HttpReply.createJson(200, call.getCaller().filterStatus(status)),
+            call.executor());
   }
 
   private CompletableFuture<HttpReply> getMetrics(HttpCall call) {
@@ -66,7 +71,9 @@ public final class NodeEndpoints {
         .thenApplyAsync(
             samples ->
                 PrometheusExporter.renderSamples(
-                    Stream.concat(samples.stream(), cpuTimes.collectSamples().stream()).toList()),
+                    Stream.concat(samples.stream(), cpuTimes.collectSamples().stream())
+                        .filter(call.getCaller()::maySee)
+                        .toList()),
             call.executor());
   }
 }

@@ -11,6 +11,7 @@ import dev.gtflow.client.UnsupportedInputException;
 import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.control.ControlPlane;
+import dev.gtflow.protocol.auth.TokenScope.Access;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.net.Permission;
@@ -61,17 +62,19 @@ public final class RecordEndpoints {
   public List<HttpRoute> listRoutes() {
     return List.of(
         new HttpRoute(
-            "POST",
-            "/v1/jobs/{job}/sources/{source}/records",
-            Permission.PRODUCE,
-            List.of("producer", "sequence", "replay", "abandon"),
-            this::sendRecords),
+                "POST",
+                "/v1/jobs/{job}/sources/{source}/records",
+                Permission.PRODUCE,
+                List.of("producer", "sequence", "replay", "abandon"),
+                this::sendRecords)
+            .withAccess(Access.PRODUCE, "source"),
         new HttpRoute(
-            "GET",
-            "/v1/jobs/{job}/sinks/{sink}/records",
-            Permission.READ,
-            List.of("cursor", "waitMillis"),
-            this::readRecords));
+                "GET",
+                "/v1/jobs/{job}/sinks/{sink}/records",
+                Permission.READ,
+                List.of("cursor", "waitMillis"),
+                this::readRecords)
+            .withAccess(Access.READ, "sink"));
   }
 
   private CompletableFuture<HttpReply> sendRecords(HttpCall call) {
@@ -94,6 +97,7 @@ public final class RecordEndpoints {
     BiFunction<RouteWatcher, NumberedRecords, CompletableFuture<Long>> submitBody =
         (routes, body) -> {
           JobEndpoints.Endpoint source = routes.getSource(sourceName);
+          call.getCaller().requireKeys(source.keyRule(), body.records());
           if (isAbandoning) {
             checkAbandonment(body);
             return RelayClient.abandonRecords(routes, source, producerId, sequence);

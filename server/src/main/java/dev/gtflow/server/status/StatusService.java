@@ -10,6 +10,7 @@ import dev.gtflow.protocol.admin.ClusterStatus.NodeSummary;
 import dev.gtflow.protocol.admin.DiskUsage;
 import dev.gtflow.protocol.admin.GetStatus;
 import dev.gtflow.protocol.admin.JobSummary;
+import dev.gtflow.protocol.auth.Authenticator;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.MachineQuota;
@@ -21,6 +22,7 @@ import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.ServerAddress;
 import dev.gtflow.runtime.monitor.TaskStatus;
 import dev.gtflow.runtime.node.NodeServices;
+import dev.gtflow.server.access.Caller;
 import dev.gtflow.storage.node.Storage;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -48,7 +50,8 @@ public final class StatusService {
       ControlPlane control,
       Storage storage,
       StatusCollector collector,
-      Supplier<List<ServerAddress>> knownServers) {
+      Supplier<List<ServerAddress>> knownServers,
+      Authenticator authenticator) {
     this.knownServers = knownServers;
     this.services = services;
     this.control = control;
@@ -69,7 +72,15 @@ public final class StatusService {
                         Map.of(),
                         warning -> {})
                     .present());
-    services.messenger().serve(GetStatus.class, Permission.READ, (peer, request) -> getStatus());
+    services
+        .messenger()
+        .serve(
+            GetStatus.class,
+            Permission.READ,
+            (peer, request) -> {
+              Caller caller = Caller.of(services.messenger().getInboundPrincipal(), authenticator);
+              return getStatus().thenApply(caller::filterStatus);
+            });
     services
         .messenger()
         .serve(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.gtflow.protocol.admin.ClusterStatus;
+import dev.gtflow.protocol.auth.Authenticator;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Peer;
@@ -74,7 +75,7 @@ class DashboardTest {
     try (HttpServer server =
         new HttpServer(
             routes,
-            token -> Optional.of(Permission.READ).filter(permission -> token.equals("reader")),
+            new Authenticator(Map.of("reader", Permission.READ)),
             null,
             new MemoryBudget(16 << 20),
             new Metrics())) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.client.Cursor;
 import dev.gtflow.protocol.admin.Retries;
+import dev.gtflow.protocol.auth.Authenticator;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.metrics.Metrics;
@@ -19,7 +20,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
@@ -63,11 +63,7 @@ class HttpServerTest {
                 HttpServerTest::echoAfterDelay));
     server =
         new HttpServer(
-            routes,
-            token -> Optional.ofNullable(TOKENS.get(token)),
-            null,
-            new MemoryBudget(16 << 20),
-            new Metrics());
+            routes, new Authenticator(TOKENS), null, new MemoryBudget(16 << 20), new Metrics());
     port = server.bind(new Peer("127.0.0.1", 0), ACCEPT_LOOP);
   }
 

@@ -117,7 +117,8 @@ class SinkPagesTest {
             connection.getLoop(),
             memory,
             new CompletableFuture<>(),
-            /* isStalled= */ false);
+            /* isStalled= */ false,
+            Optional.empty());
     Bytes json =
         cluster.awaitResult(
             CompletableFuture.supplyAsync(() -> pages.readPage(query, call), connection.getLoop())
