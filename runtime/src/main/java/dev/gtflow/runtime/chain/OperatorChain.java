@@ -299,9 +299,10 @@ public final class OperatorChain {
     }
   }
 
-  /** Returns whether the state memory limit pauses the records that marks have made due. */
+  /** Returns whether the state's memory limit or its backlog pauses work that is due. */
   public boolean isBlockedByState() {
-    return marks != null && marks.isBlockedByState();
+    return (marks != null && marks.isBlockedByState())
+        || (invocation.store.getLog().isBacklogged() && hasResumptions());
   }
 
   /** Returns the slowest producer of each stage that follows marks. Any thread may call this. */

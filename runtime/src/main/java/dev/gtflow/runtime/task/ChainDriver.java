@@ -310,7 +310,7 @@ public final class ChainDriver implements TaskComponent {
         return true;
       }
     }
-    return chain.isBlockedByState() || (store.getLog().isBacklogged() && chain.hasResumptions());
+    return chain.isBlockedByState();
   }
 
   private void scheduleContinuation() {
