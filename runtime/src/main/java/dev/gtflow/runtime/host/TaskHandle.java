@@ -78,7 +78,9 @@ final class TaskHandle {
     this.stateMemory = stateMemory;
     phase = TaskPhase.of(services.cluster().findJob(spec.id().jobId()).orElseThrow());
     layoutRevisionSum = spec.job().sumLayoutRevisions();
-    mailbox = new TaskMailbox(services.getMainLoop(), ticks, spec.settings().wakeUpBytes());
+    mailbox =
+        new TaskMailbox(
+            services.getMainLoop(), ticks, spec.settings().wakeUpBytes(), services.metrics());
     resources = new TaskResources(spec, services, mailbox, replayLimiter, follower, this::stop);
     task = new Task(spec, phase, services, resources, stateMemory);
     task.setFeatureLevel(services.cluster().getFeatureLevel());

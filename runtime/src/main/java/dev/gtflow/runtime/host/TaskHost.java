@@ -9,6 +9,7 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.Disk;
+import dev.gtflow.protocol.ingest.ScheduleRules;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.runtime.guard.HeapRecovery;
@@ -246,7 +247,10 @@ public final class TaskHost {
                 Math.max(
                     tasks.getIntervalLimitNanos(spec.id().jobId()),
                     CheckpointSchedule.computeIntervalLimitNanos(
-                        stripeWidth, services.logService().getCommitLatencyNanos())));
+                        stripeWidth, services.logService().getCommitLatencyNanos())),
+            hasSource && spec.countChainTasks() > ScheduleRules.MAX_NARROW_FAN_OUT
+                ? schedule.phaseNanos()
+                : 0);
     TaskHandle handle = new TaskHandle(spec, services, stateMemory, replayLimiter, ticks, follower);
     handle.start(
         codeLoader,

@@ -1,7 +1,10 @@
 package dev.gtflow.runtime.host;
 
+import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.Network;
+import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.metrics.PhaseTimer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -24,6 +27,8 @@ final class TaskMailbox {
   /** A loop that polls its sockets rarely may find the next input only when this timer fires. */
   private static final int MAX_IDLE_TICK_COUNT = 4;
 
+  private static final boolean AWAITS = !Boolean.getBoolean("gtflow.ignoresLateBatches");
+
   private record HeldAction(Runnable action, int byteCount) {}
 
   private record Recipient(Executor taskLoop, Runnable onTick) {}
@@ -31,6 +36,8 @@ final class TaskMailbox {
   private final EventLoop mainLoop;
   private final TickSchedule ticks;
   private final int wakeUpBytes;
+  private final InputRounds rounds = new InputRounds();
+  private final PhaseTimer arrivalTimer;
 
   /** Held here or queued on the task's loop, which may be blocked in user code. */
   private final AtomicLong pendingBytes = new AtomicLong();
@@ -51,7 +58,11 @@ final class TaskMailbox {
   private long lastTickNanos = Network.NEVER;
   private boolean isEarlyTickScheduled;
 
-  TaskMailbox(EventLoop mainLoop, TickSchedule ticks, int wakeUpBytes) {
+  /** Runs while a tick waits for the rest of its round's batches. */
+  private @Nullable Cancellable lateTickTimer;
+
+  TaskMailbox(EventLoop mainLoop, TickSchedule ticks, int wakeUpBytes, Metrics metrics) {
+    arrivalTimer = new PhaseTimer(metrics, "input", "arrival in its round");
     this.mainLoop = mainLoop;
     this.ticks = ticks;
     tickIntervalNanos = ticks.intervalNanos();
@@ -86,6 +97,7 @@ final class TaskMailbox {
     pendingBytes.addAndGet(byteCount + ACTION_OVERHEAD_BYTES);
     if (isBatched && byteCount > 0) {
       scheduleTick();
+      recordBatch();
     } else if (isBatched) {
       // An acknowledgment or a probe has no records that a latency target would apply to.
       scheduleRegularTick();
@@ -133,10 +145,35 @@ final class TaskMailbox {
 
   private void handleTickTimer() {
     isTickScheduled = false;
-    deliverTickIfRequested();
+    if (lateTickTimer == null
+        && AWAITS
+        && tickIntervalNanos == ticks.intervalNanos()
+        && rounds.isIncomplete(ticks.getRoundIndex(mainLoop.nowNanos()))) {
+      lateTickTimer = mainLoop.schedule(ticks.intervalNanos() / 2, this::deliverLateTick);
+    } else {
+      deliverTickIfRequested();
+    }
     if (idleTickCount++ < MAX_IDLE_TICK_COUNT) {
       startTickTimer();
     }
+  }
+
+  private void recordBatch() {
+    if (ticks.roundPhaseNanos() > 0) {
+      long nowNanos = mainLoop.nowNanos();
+      arrivalTimer.recordNanos(
+          Math.floorMod(ticks.getRoundTimeNanos(nowNanos), ticks.intervalNanos()));
+      rounds.recordBatch(ticks.getRoundIndex(nowNanos));
+      if (lateTickTimer != null && !rounds.isIncomplete(ticks.getRoundIndex(nowNanos))) {
+        lateTickTimer.cancel();
+        deliverLateTick();
+      }
+    }
+  }
+
+  private void deliverLateTick() {
+    lateTickTimer = null;
+    deliverTickIfRequested();
   }
 
   private void deliverTickIfRequested() {

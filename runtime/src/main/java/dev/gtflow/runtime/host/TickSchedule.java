@@ -10,9 +10,28 @@ import java.util.function.LongSupplier;
  * @param clockOffset returns that clock minus the monotonic one, less the phase, in nanoseconds
  * @param intervalLimit returns the length up to which the interval is doubled. The remaining ticks
  *     stay aligned.
+ * @param roundPhaseNanos how long before a tick the producers send, if they do so once in each
+ *     interval; otherwise 0
  */
-record TickSchedule(long intervalNanos, LongSupplier clockOffset, LongSupplier intervalLimit) {
+record TickSchedule(
+    long intervalNanos,
+    LongSupplier clockOffset,
+    LongSupplier intervalLimit,
+    long roundPhaseNanos) {
   private static final int FIRST_TICK_DIVISOR = 8;
+
+  TickSchedule(long intervalNanos, LongSupplier clockOffset, LongSupplier intervalLimit) {
+    this(intervalNanos, clockOffset, intervalLimit, 0);
+  }
+
+  /** Returns the time on the shared clock, on which rounds start at multiples of the interval. */
+  long getRoundTimeNanos(long nowNanos) {
+    return nowNanos + clockOffset.getAsLong() + roundPhaseNanos;
+  }
+
+  long getRoundIndex(long nowNanos) {
+    return Math.floorDiv(getRoundTimeNanos(nowNanos), intervalNanos);
+  }
 
   long getExtendedIntervalNanos() {
     return extendPeriod(intervalNanos);
