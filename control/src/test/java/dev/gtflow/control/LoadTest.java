@@ -299,6 +299,23 @@ class LoadTest {
 
   @ParameterizedTest
   @CsvSource({"10, false", "200, true"})
+  void returningServerOfALargeClusterGetsATaskOnlyFromABusyPair(int busyPermille, boolean isMoved) {
+    TestCluster wide = TestCluster.startCluster(1, 64, 0);
+    JobInfo wideJob = wide.createJob("job", 64);
+    TestNode failed = wide.listFollowers().get(0);
+    failed.getProcess().kill();
+    wide.waitUntilOwned(wideJob, wide.listNodesExcept(failed));
+    failed.startProcess();
+    reportLoads(wide, owner -> createLoad(owner, 300, busyPermille, 0));
+    List<Long> epochs = wide.listEpochs(wideJob);
+
+    wide.simulator.runFor(Duration.ofMinutes(1));
+
+    assertThat(!wide.listEpochs(wideJob).equals(epochs)).isEqualTo(isMoved);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, false", "200, true"})
   void rebalancingSeparatesOnlyBusyPairsAfterAMassFailover(int busyPermille, boolean isSeparated) {
     TestCluster wide = TestCluster.startCluster(1, 3, 37);
     JobInfo wideJob = wide.createJob("job", 30, 10);

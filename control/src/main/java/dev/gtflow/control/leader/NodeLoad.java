@@ -83,11 +83,11 @@ final class NodeLoad {
     boolean evensTaskCounts =
         (chainTaskCount + 1) / capacity < source.chainTaskCount / source.capacity;
     // A failover leaves such pairs of one group, and separating them would only stall their keys.
-    boolean hasLightPair =
-        source.chainTaskCount == 2
-            && source.busyPermille > 0
-            && source.busyPermille < Tuning.BUSY_STEP_PERMILLE;
-    return evensTaskCounts ? groupOrder <= 0 : groupOrder < 0 && !hasLightPair;
+    return evensTaskCounts ? groupOrder <= 0 : groupOrder < 0 && !source.hasLightPair();
+  }
+
+  boolean hasLightPair() {
+    return chainTaskCount == 2 && busyPermille > 0 && busyPermille < Tuning.BUSY_STEP_PERMILLE;
   }
 
   private static Comparator<NodeLoad> createOrder(int addedCount) {

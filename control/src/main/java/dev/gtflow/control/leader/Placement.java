@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.control.metadata.Metadata;
 import dev.gtflow.control.metadata.NodeRecord;
+import dev.gtflow.control.metadata.Timeouts;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
@@ -55,6 +56,7 @@ final class Placement {
   private final BiFunction<NodeInfo, Long, Condition> clientConditions;
   private final ToIntFunction<TaskId> busyPermille;
   private final boolean hasHotStandbys;
+  private final boolean isSparse;
   private final Map<String, NodeLoad> loads = new LinkedHashMap<>();
   private final List<Group> groups = new ArrayList<>();
   private final Map<TaskId, NodeLoad> owners = new HashMap<>();
@@ -74,6 +76,7 @@ final class Placement {
       ToIntFunction<TaskId> busyPermille,
       boolean hasHotStandbys) {
     this.metadata = metadata;
+    isSparse = metadata.getNodeTable().listServers().size() >= Timeouts.MIN_SPARSE_SERVER_COUNT;
     this.clientConditions = clientConditions;
     this.busyPermille = busyPermille;
     this.hasHotStandbys = hasHotStandbys;
@@ -263,12 +266,15 @@ final class Placement {
   }
 
   private boolean rebalanceTask(Group group, NodeLoad target, Predicate<TaskId> isPinned) {
+    // Among many servers a move stalls its keys for seconds, and gains a light pair nothing.
+    boolean keepsLightPairs = isSparse && group.kind() == TaskGroup.Kind.CHAIN;
     Optional<TaskId> heaviest =
         group.tasks().stream()
             .filter(
                 task ->
                     owners.containsKey(task)
                         && target.staysLighterThan(owners.get(task), group.kind())
+                        && !(keepsLightPairs && owners.get(task).hasLightPair())
                         && target.hasRoomFor(getStateBytes(task))
                         && !isPinned.test(task))
             .max(
