@@ -6,6 +6,7 @@ import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.net.DisconnectCause;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.Principal;
 import dev.gtflow.protocol.system.SystemEnvironment;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireWriter;
@@ -291,7 +292,7 @@ class SocketLoopTest {
     }
 
     @Override
-    public boolean onFrame(Peer sender, Permission permission, Bytes frame) {
+    public boolean onFrame(Peer sender, Principal principal, Bytes frame) {
       environment.getMainLoop().checkCurrentThread();
       if (sender.isClient()) {
         network.send(sender, List.of(frame), /* isUrgent= */ false);
