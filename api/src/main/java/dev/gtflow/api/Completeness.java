@@ -1,6 +1,7 @@
 package dev.gtflow.api;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.format.BinaryRecord;
 import dev.gtflow.api.internal.eventtime.Event;
 import dev.gtflow.api.internal.eventtime.EventCodec;
 import dev.gtflow.api.internal.eventtime.EventTimes;
@@ -12,15 +13,20 @@ import dev.gtflow.api.operator.Output;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Declares a record's event time, and the producers whose marks make a time complete. A mark states
@@ -28,6 +34,7 @@ import java.util.function.Function;
  */
 public final class Completeness<T> {
   private static final int MAX_DEVICE_COUNT = 100;
+  private static final Pattern PARTITION_COUNT = Pattern.compile("([0-9]{1,4})( from .+|)");
 
   private final ProgressRule<T> rule;
 
@@ -59,6 +66,31 @@ public final class Completeness<T> {
             Collections.unmodifiableMap(new LinkedHashMap<>(startMillis)),
             0,
             Optional.empty()));
+  }
+
+  /**
+   * Waits for each partition of a binary source's input, such as a Kafka topic.
+   *
+   * @param partitionCounts their number, and then each larger one with the time from which the
+   *     added partitions count, as in {@code 6, 8 from 2027-03-01T00:00:00Z}
+   */
+  public static <T> Completeness<T> ofPartitions(
+      Function<? super T, Instant> timeSelector, String partitionCounts) {
+    List<String> producers = new ArrayList<>();
+    for (String step : partitionCounts.split(",", -1)) {
+      Matcher matcher = PARTITION_COUNT.matcher(step.strip());
+      if (!matcher.matches()
+          || Integer.parseInt(matcher.group(1)) <= producers.size()
+          || (matcher.group(2).isEmpty() && !producers.isEmpty())) {
+        throw new IllegalArgumentException(
+            "partitionCounts \"%s\" must be a number from 1 to 9999, or increasing numbers such as \"6, 8 from 2027-03-01T00:00:00Z\""
+                .formatted(partitionCounts));
+      }
+      while (producers.size() < Integer.parseInt(matcher.group(1))) {
+        producers.add(BinaryRecord.formatProducerName(producers.size()) + matcher.group(2));
+      }
+    }
+    return of(timeSelector, producers);
   }
 
   /**
@@ -122,6 +154,20 @@ public final class Completeness<T> {
     wireLate.accept(outputs.get(late));
     // A keyed stage that was fused with this one would follow only its own partition's producers.
     return new EventFlow<>(outputs.get(events).unordered(), codec);
+  }
+
+  /** Throws unless the producers are those of {@link #ofPartitions}. */
+  int getPartitionCount() {
+    Set<String> producers = rule.startMillisByProducer().keySet();
+    if (!IntStream.range(0, producers.size())
+        .mapToObj(BinaryRecord::formatProducerName)
+        .allMatch(producers::contains)) {
+      throw new IllegalArgumentException(
+          "a binary source waits for partitions, not for producers "
+              + producers
+              + "; use Completeness.ofPartitions");
+    }
+    return producers.size();
   }
 
   private static long parseStartMillis(String producer, String time) {

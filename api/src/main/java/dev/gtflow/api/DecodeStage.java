@@ -25,6 +25,11 @@ import java.util.function.Function;
 
 /** Adds the stage that turns a source's lines into records and dead letters. */
 final class DecodeStage {
+  interface OperatorFactory<I, T> {
+    OneInputOperator<I> createOperator(
+        Emitter<T> records, Emitter<DeadLetter> deadLetters, MetricCounter invalidCounter);
+  }
+
   /** The runtime's limit of an encoded record. */
   private static final int MAX_RECORD_BYTES = 1 << 20;
 
@@ -79,7 +84,12 @@ final class DecodeStage {
   }
 
   private static <T> T checkSize(Codec<T> codec, T record, Text line) {
-    if (line.getLength() >= MIN_CHECKED_LINE_BYTES && codec.checkValue(record) > MAX_RECORD_BYTES) {
+    return line.getLength() < MIN_CHECKED_LINE_BYTES ? record : checkSize(codec, record);
+  }
+
+  /** Throws if {@code record} cannot be encoded within the limit. */
+  static <T> T checkSize(Codec<T> codec, T record) {
+    if (codec.checkValue(record) > MAX_RECORD_BYTES) {
       int byteCount = codec.encode(record).length;
       if (byteCount > MAX_RECORD_BYTES) {
         throw new InvalidRecordException(
@@ -96,20 +106,37 @@ final class DecodeStage {
       RecordFormat<S> format,
       Codec<T> codec,
       BiFunction<RecordDecoder<S>, Text, T> decodeFunction) {
+    return addStage(
+        sourceName,
+        lines,
+        codec,
+        (records, deadLetters, invalidCounter) ->
+            new DecodeOperator<>(
+                sourceName,
+                format.getSourceFormat(),
+                format.createDecoder(),
+                decodeFunction,
+                records,
+                deadLetters,
+                invalidCounter));
+  }
+
+  /** Adds the stage {@code NAME-decode} and the sink {@code NAME-dead-letters}. */
+  static <I, T, O extends Unordered> Flow<T, O, ExactlyOnce> addStage(
+      String sourceName,
+      Flow<I, O, ExactlyOnce> input,
+      Codec<T> codec,
+      OperatorFactory<I, T> factory) {
     String prefix = DeadLetterSinks.shortenName(sourceName);
     Output<T> records = new Output<>(StageBuilder.DEFAULT_OUTPUT, codec);
     // DeadLetter.OUTPUT would make the runtime buffer each invocation's output for a rollback.
     Output<DeadLetter> invalidLines =
         new Output<>(TypedSources.INVALID_LINES_OUTPUT, DeadLetter.OUTPUT.codec());
     StageOutputs<O, ExactlyOnce> outputs =
-        lines.process(
+        input.process(
             prefix + "-decode",
             context ->
-                new DecodeOperator<>(
-                    sourceName,
-                    format.getSourceFormat(),
-                    format.createDecoder(),
-                    decodeFunction,
+                factory.createOperator(
                     context.getEmitter(records),
                     context.getEmitter(invalidLines),
                     context.getCounter("invalid_lines")),

@@ -3,8 +3,11 @@ package dev.gtflow.api;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.format.BinaryFormat;
+import dev.gtflow.api.format.BinaryRecord;
 import dev.gtflow.api.format.RecordFormat;
 import dev.gtflow.api.format.SourceFormat;
+import dev.gtflow.api.internal.eventtime.Report;
 import dev.gtflow.api.internal.graph.Channel;
 import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.graph.SourceKeyRule;
@@ -19,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The job graph under construction. A job starts with its sources and continues on their flows. */
@@ -93,8 +97,7 @@ public final class Pipeline {
    */
   public <T extends Record> EventFlow<T, Unordered> readEvents(
       String name, RecordFormat<T> format, String producerFieldName, Completeness<T> completeness) {
-    String prefix = DeadLetterSinks.shortenName(name);
-    Key<String> key = Key.ofString(prefix + "-producer");
+    Key<String> key = createProducerKey(name);
     SourceKeyRule rule =
         new SourceKeyRule(
             SourceKeyRule.Kind.DECODED_FIELD,
@@ -106,13 +109,46 @@ public final class Pipeline {
             .setKey(key)
             .setKeyRule(rule)
             .buildSource(Codecs.TEXT);
-    return completeness.addStage(
-        prefix + "-progress",
+    return addProgressStage(
+        name,
         DecodeStage.decodeReports(
             name, lines, format, rule, format.createKeySelector(producerFieldName, key.codec())),
-        key,
         format.getCodec(),
-        late -> late.writeTo(prefix + "-late", Guarantee.unordered().exactlyOnce()));
+        completeness);
+  }
+
+  /**
+   * Adds a source of {@link BinaryRecord}s that is complete by event time, with marks for each
+   * input partition; see {@link Completeness#ofPartitions}. Late records go to the sink {@code
+   * NAME-late}, and invalid ones to {@code NAME-dead-letters}.
+   */
+  public <T> EventFlow<T, Unordered> readEvents(
+      String name, BinaryFormat<T> format, Completeness<T> completeness) {
+    Flow<BinaryRecord, KeyOrdered, ExactlyOnce> input =
+        new StageBuilder(this, name, StageKind.SOURCE)
+            .setKey(createProducerKey(name))
+            .setKeyRule(
+                new SourceKeyRule(
+                    SourceKeyRule.Kind.INPUT_PARTITION, 0, completeness.getPartitionCount()))
+            .buildSource(BinaryRecord.CODEC);
+    return addProgressStage(
+        name, BinarySources.decodeReports(name, input, format), format.getCodec(), completeness);
+  }
+
+  /**
+   * Adds a source of {@link BinaryRecord}s that is keyed by their keys, and the stage {@code
+   * NAME-decode}. A record goes to the sink {@code NAME-dead-letters} if it is invalid, has no key,
+   * or if the encoding of the key that {@code keySelector} returns differs from its own.
+   */
+  public <K, T> KeyedFlow<K, T, KeyOrdered, ExactlyOnce> readRecords(
+      String name, BinaryFormat<T> format, Key<K> key, Function<? super T, K> keySelector) {
+    Flow<BinaryRecord, KeyOrdered, ExactlyOnce> input =
+        new StageBuilder(this, name, StageKind.SOURCE)
+            .setKey(key)
+            .setKeyRule(new SourceKeyRule(SourceKeyRule.Kind.BINARY_KEY, 0, 0))
+            .buildSource(BinaryRecord.CODEC);
+    return BinarySources.decodeRecords(name, input, format, key, keySelector)
+        .keyBy(key, keySelector);
   }
 
   /** Adds a source of encoded records without a key. */
@@ -166,6 +202,24 @@ public final class Pipeline {
 
   LoadedJob buildJob(ClassLoader classLoader) {
     return new LoadedJob(buildGraph(), Collections.unmodifiableMap(codeByStage), classLoader);
+  }
+
+  private static Key<String> createProducerKey(String sourceName) {
+    return Key.ofString(DeadLetterSinks.shortenName(sourceName) + "-producer");
+  }
+
+  private static <T> EventFlow<T, Unordered> addProgressStage(
+      String sourceName,
+      Flow<Report<T>, ?, ?> reports,
+      Codec<T> codec,
+      Completeness<T> completeness) {
+    String prefix = DeadLetterSinks.shortenName(sourceName);
+    return completeness.addStage(
+        prefix + "-progress",
+        reports,
+        createProducerKey(sourceName),
+        codec,
+        late -> late.writeTo(prefix + "-late", Guarantee.unordered().exactlyOnce()));
   }
 
   private Flow<Text, KeyOrdered, ExactlyOnce> addKeyedLineSource(

@@ -122,6 +122,11 @@ public final class Producer implements AutoCloseable {
     return source.keyRule().format();
   }
 
+  /** Returns the rule of a source that takes binary records. */
+  public Optional<SourceKeyRule> findBinaryRule() {
+    return Optional.of(source.keyRule()).filter(SourceKeyRule::takesBinaryRecords);
+  }
+
   /**
    * Returns how many records after the resume point earlier instances had stored, or at least begun
    * to.

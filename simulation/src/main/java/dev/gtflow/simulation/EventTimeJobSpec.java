@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** Runs an {@link EventTimeJob}, whose upgrades migrate its state, waiting records and sinks. */
@@ -23,12 +24,14 @@ final class EventTimeJobSpec implements JobSpec {
 
   private final long seed;
   private final int tableDivisor;
+  private final boolean hasBinarySource;
   private final EventTimeJob model;
   private final List<Stage> stages;
   private final EventTimeInput input;
 
   EventTimeJobSpec(long seed, KeyDistribution devices) {
     this.seed = seed;
+    hasBinarySource = seed % 2 == 0;
     tableDivisor = 4 * devices.getRateFactor() + 1;
     model = new EventTimeJob(seed, tableDivisor, CallService.IMMEDIATE);
     stages = Jobs.build(model, model.createParameters()).graph().stages();
@@ -62,7 +65,11 @@ final class EventTimeJobSpec implements JobSpec {
         String producerId = inputs.isEmpty() ? HTTP_PRODUCER_ID : "p" + inputs.size();
         inputs.add(
             new ProducerInput(
-                source, producerId, input.createGenerator(source, gateways), history));
+                source,
+                producerId,
+                input.createGenerator(
+                    source, gateways, hasBinarySource && source.equals("derived")),
+                history));
       }
     }
     return inputs;
@@ -70,8 +77,10 @@ final class EventTimeJobSpec implements JobSpec {
 
   @Override
   public DeployOptions drawDeployOptions(ClusterShape shape, RandomGenerator random) {
+    Map<String, String> parameters = new TreeMap<>(model.createParameters());
+    parameters.put(EventTimeJob.BINARY_PARAMETER, Boolean.toString(hasBinarySource));
     return new DeployOptions(
-        model.createParameters(),
+        parameters,
         Optional.of(shape.partitionCount()),
         drawStageCounts(random),
         shape.isFusionEnabled(),

@@ -47,6 +47,7 @@ enum Feature {
   EVENT_TIME_SESSION("api.internal.eventtime.OrderedOperators$SessionAggregator#process"),
   INTERVAL_JOIN("api.internal.eventtime.IntervalJoinOperator#emitResults"),
   EVENT_TIME_DEDUPLICATION("api.internal.eventtime.OrderedOperators$Deduplicator#process"),
+  BINARY_SOURCE("api.format.BinaryFormat#decodeRecord"),
   ASYNC_CALL("runtime.chain.AsyncCalls#tryEmitResult"),
   ASYNC_RETRY("runtime.chain.CallAttempts#computeBackoffNanos"),
   ASYNC_RESTORE("api.internal.async.AsyncOperator#reloadCalls"),

@@ -62,12 +62,15 @@ final class ProducerInput {
   }
 
   List<Bytes> getLines(int fromIndex, int toIndex) {
-    return lines.subList(fromIndex, toIndex).stream().map(Bytes::encodeUtf8).toList();
+    return lines.subList(fromIndex, toIndex).stream()
+        .map(generator::encodeLine)
+        .map(Bytes::wrap)
+        .toList();
   }
 
   /** Returns a line that the history does not know, so that a sink may never show it. */
   Bytes getForbiddenLine() {
-    return Bytes.encodeUtf8(generator.getForbiddenLine());
+    return Bytes.wrap(generator.encodeLine(generator.getForbiddenLine()));
   }
 
   /** Adds a few lines, or sometimes a burst, unless the backlog is full. */

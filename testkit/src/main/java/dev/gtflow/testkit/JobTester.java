@@ -6,6 +6,7 @@ import dev.gtflow.api.Key;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.format.BinaryRecord;
 import dev.gtflow.api.format.CsvColumns;
 import dev.gtflow.api.format.LineEncoder;
 import dev.gtflow.api.format.SourceFormat;
@@ -128,6 +129,14 @@ public final class JobTester {
         sourceName, key.codec().encode(keyValue), Codecs.normalize(codec).encode(record));
   }
 
+  /** Queues a record for a source of a binary format. */
+  public void sendBinary(String sourceName, BinaryRecord record) {
+    SourceKeyRule rule = getEndpoint(sourceName, StageKind.SOURCE, BinaryRecord.CODEC).keyRule();
+    byte[] bytes = BinaryRecord.CODEC.encode(record);
+    Text key = rule.createKeyExtractor().extractKey(Text.wrap(bytes, 0, bytes.length));
+    execution.addSourceRecord(sourceName, key.toByteArray(), bytes);
+  }
+
   /** Processes all queued records and due timers. An operator's exception propagates. */
   public void flush() {
     execution.runUntilIdle();
@@ -217,7 +226,8 @@ public final class JobTester {
     for (Text line : lines) {
       Text record = encoder.isPresent() ? encoder.get().encodeLine(line) : line;
       switch (rule.kind()) {
-        case NONE, PRODUCER_SUPPLIED -> sendRecord(sourceName, Codecs.TEXT, record);
+        case NONE, PRODUCER_SUPPLIED, BINARY_KEY, INPUT_PARTITION ->
+            sendRecord(sourceName, Codecs.TEXT, record);
         case DELIMITED_FIELD, DECODED_FIELD ->
             execution.addSourceRecord(
                 sourceName, extractor.extractKey(line).toByteArray(), record.toByteArray());

@@ -26,6 +26,7 @@ class ManualExamplesTest {
         "job-api.md",
         "testing-jobs.md",
         "async-calls.md",
+        "binary-sources.md",
         "event-time.md"
       })
   void quotesOnlyCompiledCode(String pageName) throws IOException {

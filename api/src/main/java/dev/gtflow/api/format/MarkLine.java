@@ -24,13 +24,16 @@ record MarkLine(String completeBefore) {
       if (countRecordMembers(line, recordFields) != 1) {
         return Optional.empty();
       }
-      return Optional.of(
-          time.toString().equalsIgnoreCase("infinity")
-              ? Instant.MAX
-              : ValueParser.parseInstant(time));
+      return Optional.of(parseTime(time));
     } catch (InvalidRecordException e) {
       return Optional.empty();
     }
+  }
+
+  static Instant parseTime(Text time) {
+    return time.toString().equalsIgnoreCase("infinity")
+        ? Instant.MAX
+        : ValueParser.parseInstant(time);
   }
 
   private static int countRecordMembers(Text line, List<FieldSpec> recordFields) {

@@ -139,7 +139,8 @@ final class KeyRouter implements ToIntFunction<Object> {
     Codec<Object> codec = Objects.requireNonNull(job.getCode(stage.name()).keyCodec());
     return switch (stage.keyRule().kind()) {
       case DELIMITED_FIELD, DECODED_FIELD -> false;
-      case NONE, PRODUCER_SUPPLIED -> !Codecs.normalize(codec).equals(codec);
+      case NONE, PRODUCER_SUPPLIED, BINARY_KEY, INPUT_PARTITION ->
+          !Codecs.normalize(codec).equals(codec);
     };
   }
 }

@@ -2,6 +2,8 @@ package dev.gtflow.simulation.jobs;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.format.BinaryRecord;
 import dev.gtflow.simulation.jobs.EventTimeJob.Line;
 import java.time.Duration;
 import java.time.Instant;
@@ -59,8 +61,13 @@ public final class EventTimeInput {
   }
 
   /** Returns the input of a producer that alone sends the lines of {@code gateways}. */
-  public LineGenerator createGenerator(String source, List<String> gateways) {
+  public LineGenerator createGenerator(String source, List<String> gateways, boolean isBinary) {
     return new LineGenerator() {
+      @Override
+      public byte[] encodeLine(String line) {
+        return isBinary ? encodeBinaryRecord(line) : LineGenerator.super.encodeLine(line);
+      }
+
       @Override
       public List<String> drawLines() {
         return EventTimeInput.this.drawLines(source, gateways, devices.drawLineCount(random));
@@ -84,6 +91,23 @@ public final class EventTimeInput {
         return formatLine(new Line("superseded", "d0", now, 0));
       }
     };
+  }
+
+  /** Each gateway is an input partition, and an unknown one is an undeclared partition. */
+  private static byte[] encodeBinaryRecord(String line) {
+    Matcher mark = MARK.matcher(line);
+    boolean isMark = mark.matches();
+    int partition =
+        (int)
+            EventTimeJob.GATEWAYS.stream()
+                .takeWhile(name -> !line.contains('"' + name + '"'))
+                .count();
+    return BinaryRecord.CODEC.encode(
+        new BinaryRecord(
+            partition,
+            Optional.of(BinaryRecord.MARK_KEY).filter(key -> isMark).map(Codecs.STRING::encode),
+            0,
+            Optional.of(Codecs.STRING.encode(isMark ? mark.group(2) : line))));
   }
 
   public static Optional<Mark> parseMark(String source, String line) {

@@ -10,8 +10,12 @@ import dev.gtflow.api.JobParameters;
 import dev.gtflow.api.Key;
 import dev.gtflow.api.KeyedEventFlow;
 import dev.gtflow.api.Pipeline;
+import dev.gtflow.api.Unordered;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.format.BinaryFormat;
+import dev.gtflow.api.format.RecordDecoder;
 import dev.gtflow.api.format.RecordFormat;
 import dev.gtflow.api.library.EventWindows;
 import dev.gtflow.api.library.Window;
@@ -101,6 +105,10 @@ public final class EventTimeJob implements Job {
   /** A boolean that adds a field to every item, so that its change is a migration. */
   public static final String EXTENSION_PARAMETER = "isExtended";
 
+  /** A boolean that makes the source "derived" binary, with a partition for each gateway. */
+  public static final String BINARY_PARAMETER = "isBinary";
+
+  private static final RecordFormat<Line> FORMAT = RecordFormat.ofJson(Line.class);
   private static final Codec<Item> EXTENDED_ITEMS =
       Codecs.ofConverted(
           Codecs.ofRecord(ExtendedItem.class),
@@ -157,10 +165,17 @@ public final class EventTimeJob implements Job {
     RandomGenerator random = new SplittableRandom(seed);
     Completeness<Line> completeness = Completeness.of(Line::time, GATEWAYS);
     List<Node> nodes = new ArrayList<>();
-    nodes.add(addSource(pipeline, "stated", completeness.withGracePeriod(GRACE_PERIOD)));
     nodes.add(
         addSource(
-            pipeline, "derived", completeness.withDerivedMarks(MAX_DISORDER, Line::device, 2)));
+            "stated",
+            pipeline.readEvents(
+                "stated", FORMAT, "gateway", completeness.withGracePeriod(GRACE_PERIOD))));
+    nodes.add(
+        addSource(
+            "derived",
+            parameters.getBoolean(BINARY_PARAMETER, false)
+                ? readBinaryLines(pipeline)
+                : pipeline.readEvents("derived", FORMAT, "gateway", deriveMarks(completeness))));
     for (int step = 0; step < STEP_COUNT; step++) {
       Node first = nodes.get(random.nextInt(nodes.size() - 2, nodes.size()));
       Node node =
@@ -186,11 +201,24 @@ public final class EventTimeJob implements Job {
     return results;
   }
 
-  private Node addSource(Pipeline pipeline, String name, Completeness<Line> completeness) {
+  private static EventFlow<Line, Unordered> readBinaryLines(Pipeline pipeline) {
+    // Simulated tasks never run at the same time, so they can share it.
+    RecordDecoder<Line> decoder = FORMAT.createDecoder();
+    return pipeline.readEvents(
+        "derived",
+        BinaryFormat.of(
+            FORMAT.getCodec(),
+            (key, value) -> decoder.decodeLine(Text.wrap(value, 0, value.length))),
+        deriveMarks(Completeness.ofPartitions(Line::time, Integer.toString(GATEWAYS.size()))));
+  }
+
+  private static Completeness<Line> deriveMarks(Completeness<Line> completeness) {
+    return completeness.withDerivedMarks(MAX_DISORDER, Line::device, 2);
+  }
+
+  private Node addSource(String name, EventFlow<Line, Unordered> lines) {
     return new Node(
-        pipeline
-            .readEvents(name, RecordFormat.ofJson(Line.class), "gateway", completeness)
-            .map(name + "-items", codec, line -> new Item(line.device, line.value)),
+        lines.map(name + "-items", codec, line -> new Item(line.device, line.value)),
         input ->
             input.linesBySource.getOrDefault(name, List.of()).stream()
                 .map(

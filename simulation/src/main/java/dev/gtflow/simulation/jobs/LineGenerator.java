@@ -1,5 +1,6 @@
 package dev.gtflow.simulation.jobs;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** Draws the input of one producer. The caller must send every drawn line, in order. */
@@ -15,4 +16,9 @@ public interface LineGenerator {
 
   /** Returns a line that the job accepts, but whose output would be a violation. */
   String getForbiddenLine();
+
+  /** Returns the record that a producer sends for {@code line}. */
+  default byte[] encodeLine(String line) {
+    return line.getBytes(StandardCharsets.UTF_8);
+  }
 }

@@ -2,18 +2,21 @@ package dev.gtflow.api.internal.graph;
 
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.format.BinaryRecord;
 import dev.gtflow.api.format.FieldSpec;
 import dev.gtflow.api.format.LineEncoder;
 import dev.gtflow.api.format.RecordParser;
 import dev.gtflow.api.format.SourceFormat;
 import dev.gtflow.api.format.ValueLimits;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * How a producer finds a record's key without the job's code.
  *
  * @param delimiter for DELIMITED_FIELD, the ASCII character between fields
- * @param fieldIndex for DELIMITED_FIELD and DECODED_FIELD, the zero-based index of the key field
+ * @param fieldIndex for DELIMITED_FIELD and DECODED_FIELD, the zero-based index of the key field;
+ *     for INPUT_PARTITION, the number of partitions
  * @param format the syntax and fields of a source of JSON or CSV, with or without a key
  */
 public record SourceKeyRule(
@@ -31,7 +34,11 @@ public record SourceKeyRule(
     /** The producer passes the key, in its codec's record form, with each record. */
     PRODUCER_SUPPLIED,
     /** The value of a field of the format, without its quotes and escapes. */
-    DECODED_FIELD
+    DECODED_FIELD,
+    /** The key of a {@link BinaryRecord}. A missing one is the empty key. */
+    BINARY_KEY,
+    /** The producer name of a {@link BinaryRecord}'s partition. */
+    INPUT_PARTITION
   }
 
   public SourceKeyRule {
@@ -62,12 +69,29 @@ public record SourceKeyRule(
         RecordParser parser = format.orElseThrow().createParser();
         yield line -> parser.extractKey(line, fieldIndex);
       }
+      case BINARY_KEY ->
+          record -> {
+            byte[] key = decodeBinaryRecord(record).key().orElseGet(() -> new byte[0]);
+            return Text.wrap(key, 0, key.length);
+          };
+      case INPUT_PARTITION ->
+          record ->
+              Text.of(BinaryRecord.formatProducerName(decodeBinaryRecord(record).partition()));
       case PRODUCER_SUPPLIED ->
           line -> {
             throw new IllegalArgumentException(
                 "this source needs a key with every record; use Producer.sendKeyed");
           };
     };
+  }
+
+  public boolean takesBinaryRecords() {
+    return kind == Kind.BINARY_KEY || kind == Kind.INPUT_PARTITION;
+  }
+
+  /** Returns the number of input partitions whose marks the source waits for, if it does. */
+  public OptionalInt findInputPartitionCount() {
+    return kind == Kind.INPUT_PARTITION ? OptionalInt.of(fieldIndex) : OptionalInt.empty();
   }
 
   public boolean isParsedByProducers() {
@@ -87,6 +111,8 @@ public record SourceKeyRule(
         switch (kind) {
           case NONE -> "no key";
           case PRODUCER_SUPPLIED -> "the producer's key";
+          case BINARY_KEY -> "the key of a binary record";
+          case INPUT_PARTITION -> "the partition of a binary record";
           case DELIMITED_FIELD -> "field %d between '%c'".formatted(fieldIndex, delimiter);
           case DECODED_FIELD -> {
             FieldSpec field = format.orElseThrow().fields().get(fieldIndex);
@@ -95,6 +121,10 @@ public record SourceKeyRule(
           }
         };
     return key + format.map(lines -> " in " + lines.describeLayout()).orElse("");
+  }
+
+  private static BinaryRecord decodeBinaryRecord(Text record) {
+    return BinaryRecord.CODEC.decode(record.getArray(), record.getOffset(), record.getLength());
   }
 
   private static String describeAnnotations(FieldSpec field) {

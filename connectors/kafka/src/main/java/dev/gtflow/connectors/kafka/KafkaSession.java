@@ -84,11 +84,14 @@ final class KafkaSession {
   }
 
   /** Kafka's clients would continue silently in a topic that was deleted and created again. */
-  void requireSameTopic() {
-    if (topicIdMonitor.hasSeenOtherId()
-        || !topics.describeTopic(topic.name()).topicId().equals(topic.topicId())) {
-      throw ConnectorException.createReplacedError("topic \"" + topic.name() + "\"");
+  TopicDescription requireSameTopic() {
+    if (!topicIdMonitor.hasSeenOtherId()) {
+      TopicDescription current = topics.describeTopic(topic.name());
+      if (current.topicId().equals(topic.topicId())) {
+        return current;
+      }
     }
+    throw ConnectorException.createReplacedError("topic \"" + topic.name() + "\"");
   }
 
   Optional<String> findState(String key) {

@@ -38,8 +38,7 @@ import picocli.CommandLine.Parameters;
 /** Copies a Kafka topic to a source. */
 @Command(
     name = "kafka-source",
-    description =
-        "Sends each committed record value of a Kafka topic to a source as one line, exactly once.")
+    description = "Sends each committed record of a Kafka topic to a source, exactly once.")
 final class KafkaSourceCommand extends ConnectorCommand {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
 
@@ -61,9 +60,13 @@ final class KafkaSourceCommand extends ConnectorCommand {
 
   private List<Integer> offlinePartitions = List.of();
   private Optional<EventTimeProducerCheck> producerCheck = Optional.empty();
+  private Optional<BinaryInput> binaryInput = Optional.empty();
   private boolean hasClaimedProducers;
 
-  @Parameters(index = "1", paramLabel = "SOURCE", description = "The name of a source of text.")
+  @Parameters(
+      index = "1",
+      paramLabel = "SOURCE",
+      description = "The name of a source of text or of binary records.")
   private String sourceName;
 
   @CommandLine.Mixin private KafkaOptions kafka;
@@ -217,14 +220,16 @@ final class KafkaSourceCommand extends ConnectorCommand {
 
   private void prepareRecords(KafkaSession session, KafkaConsumer<String, byte[]> consumer) {
     ConsumerRecords<String, byte[]> records = pollRecords(session, consumer);
-    session.requireSameTopic();
+    int partitionCount = session.requireSameTopic().partitions().size();
+    binaryInput.ifPresent(input -> input.checkPartitionCount(partitionCount));
     producerCheck.ifPresent(check -> check.checkRecords(records));
     records
         .nextOffsets()
         .forEach(
             (partition, endOffset) -> {
-              getForwarder(partition)
-                  .prepareRecords(omitOversizedRecords(records.records(partition)), endOffset);
+              var polled = records.records(partition);
+              var encoded = binaryInput.map(input -> input.encodeRecords(polled)).orElse(polled);
+              getForwarder(partition).prepareRecords(omitOversizedRecords(encoded), endOffset);
               checkMissingRecords(partition);
             });
   }
@@ -505,8 +510,13 @@ final class KafkaSourceCommand extends ConnectorCommand {
             "source \"%s\" of job \"%s\", which may be stopped; see gtflow status"
                 .formatted(sourceName, jobName),
             () -> client.openProducer(jobName, sourceName, options));
+    binaryInput = producer.findBinaryRule().map(BinaryInput::new);
+    if (binaryInput.isPresent()) {
+      return producer;
+    }
     if (!producer.acceptsLines()) {
-      throw new ConnectorException("source \"" + sourceName + "\" does not take lines of text");
+      throw new ConnectorException(
+          "source \"" + sourceName + "\" does not take lines of text or binary records");
     }
     if (producerCheck.isEmpty() && !allowsSplitProducers) {
       producerCheck = producer.findEventTimeProducerRule().map(EventTimeProducerCheck::new);

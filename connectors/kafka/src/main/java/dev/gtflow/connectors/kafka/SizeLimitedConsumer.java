@@ -1,12 +1,12 @@
 package dev.gtflow.connectors.kafka;
 
+import dev.gtflow.api.codec.Codecs;
 import java.time.Duration;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.errors.SerializationException;
-import org.apache.kafka.common.serialization.StringDeserializer;
 
 /**
  * Limits the decompressed size of a poll's values, for which Kafka has no setting. If a
@@ -24,7 +24,7 @@ final class SizeLimitedConsumer extends KafkaConsumer<String, byte[]> {
   private SizeLimitedConsumer(Properties properties, AtomicLong polledBytes) {
     super(
         properties,
-        new StringDeserializer(),
+        (topic, key) -> key == null ? null : Codecs.STRING.decode(key, 0, key.length),
         (topic, value) -> {
           if (polledBytes.getPlain() > MAX_POLL_BYTES) {
             throw new SerializationException("the poll exceeds " + MAX_POLL_BYTES + " bytes");
@@ -33,6 +33,11 @@ final class SizeLimitedConsumer extends KafkaConsumer<String, byte[]> {
           return value;
         });
     this.polledBytes = polledBytes;
+  }
+
+  /** Returns a polled key's bytes. This codec also preserves those that are not UTF-8. */
+  static byte[] getKeyBytes(String key) {
+    return Codecs.STRING.encode(key);
   }
 
   @Override

@@ -9,8 +9,10 @@ import dev.gtflow.api.Key;
 import dev.gtflow.api.KeyOrdered;
 import dev.gtflow.api.KeyedEventFlow;
 import dev.gtflow.api.Pipeline;
+import dev.gtflow.api.Unordered;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.format.BinaryFormat;
 import dev.gtflow.api.format.RecordFormat;
 import dev.gtflow.api.library.EventWindows;
 import dev.gtflow.api.library.Window;
@@ -80,19 +82,8 @@ public final class InvoicingJob implements Job {
 
   @Override
   public void define(Pipeline pipeline, JobParameters parameters) {
-    List<String> gateways = List.of(parameters.getString("gateways", "north,south").split(","));
-    var completeness =
-        Completeness.of(Position::time, gateways)
-            .withDerivedMarks(Duration.ofDays(2), Position::truck, 3);
-    var positions =
-        pipeline.readEvents(
-            "telemetry", RecordFormat.ofJson(Position.class), "gateway", completeness);
-    var purchases =
-        pipeline.readEvents(
-            "fuel",
-            RecordFormat.ofJson(Purchase.class),
-            "issuer",
-            Completeness.of(Purchase::time, List.of("cards")));
+    var positions = readPositions(pipeline, parameters);
+    var purchases = readPurchases(pipeline, parameters);
     var tariffs =
         pipeline.readEvents(
             "tariffs",
@@ -143,6 +134,42 @@ public final class InvoicingJob implements Job {
         .keyBy(CUSTOMER, Charge::customer)
         .aggregateWindows("monthly", EventWindows.ofMonths(TIME_ZONE), total)
         .writeTo("invoices", Guarantee.orderedBy(CUSTOMER).exactlyOnce());
+  }
+
+  /** Reads JSON lines from named gateways, or Protobuf from a topic that is keyed by truck. */
+  private static EventFlow<Position, Unordered> readPositions(
+      Pipeline pipeline, JobParameters parameters) {
+    String partitionCounts = parameters.getString("telemetryPartitions", "");
+    if (!partitionCounts.isEmpty()) {
+      return pipeline.readEvents(
+          "telemetry",
+          BinaryFormat.of(Codecs.ofRecord(Position.class), BinaryDecoders::decodePosition),
+          Completeness.ofPartitions(Position::time, partitionCounts)
+              .withDerivedMarks(Duration.ofDays(2), Position::truck, 3));
+    }
+    List<String> gateways = List.of(parameters.getString("gateways", "north,south").split(","));
+    var completeness =
+        Completeness.of(Position::time, gateways)
+            .withDerivedMarks(Duration.ofDays(2), Position::truck, 3);
+    return pipeline.readEvents(
+        "telemetry", RecordFormat.ofJson(Position.class), "gateway", completeness);
+  }
+
+  /** Reads JSON lines, or Avro from a topic. Either way the issuer states its marks. */
+  private static EventFlow<Purchase, Unordered> readPurchases(
+      Pipeline pipeline, JobParameters parameters) {
+    String partitionCounts = parameters.getString("fuelPartitions", "");
+    if (!partitionCounts.isEmpty()) {
+      return pipeline.readEvents(
+          "fuel",
+          BinaryFormat.of(Codecs.ofRecord(Purchase.class), BinaryDecoders::decodePurchase),
+          Completeness.ofPartitions(Purchase::time, partitionCounts));
+    }
+    return pipeline.readEvents(
+        "fuel",
+        RecordFormat.ofJson(Purchase.class),
+        "issuer",
+        Completeness.of(Purchase::time, List.of("cards")));
   }
 
   private static EventFlow<Charge, KeyOrdered> addTolls(
