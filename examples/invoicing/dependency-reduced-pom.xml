@@ -45,6 +45,17 @@
         </executions>
         <configuration>
           <outputFile>${project.build.directory}/invoicing.jar</outputFile>
+          <artifactSet>
+            <includes>
+              <include>com.google.protobuf:*</include>
+              <include>org.apache.avro:*</include>
+              <include>com.fasterxml.jackson.core:*</include>
+              <include>org.slf4j:slf4j-api</include>
+            </includes>
+          </artifactSet>
+          <transformers>
+            <transformer />
+          </transformers>
         </configuration>
       </plugin>
     </plugins>
@@ -67,6 +78,12 @@
           <groupId>dev.gtflow</groupId>
         </exclusion>
       </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>org.jspecify</groupId>
+      <artifactId>jspecify</artifactId>
+      <version>1.0.1</version>
+      <scope>compile</scope>
     </dependency>
     <dependency>
       <groupId>org.junit.jupiter</groupId>

@@ -14,6 +14,7 @@
 
   <properties>
     <protobuf.version>4.32.1</protobuf.version>
+    <checkstyle.excludeGeneratedSources>true</checkstyle.excludeGeneratedSources>
   </properties>
 
   <dependencies>
