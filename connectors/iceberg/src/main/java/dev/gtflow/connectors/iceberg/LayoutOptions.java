@@ -230,7 +230,7 @@ final class LayoutOptions {
               index);
       case DECODED_FIELD ->
           locateField(rule.format().orElseThrow().fields().get(index).name(), rule);
-      case NONE, PRODUCER_SUPPLIED -> null;
+      case NONE, PRODUCER_SUPPLIED, BINARY_KEY, INPUT_PARTITION -> null;
     };
   }
 
