@@ -33,7 +33,7 @@ public record JobEndpoints(
   /**
    * A source or a sink.
    *
-   * @param key the key of a keyed source
+   * @param key the key of a keyed source, or one by which a sink is ordered
    * @param isKeyEventTimeProducer whether that key names a producer whose marks the job follows
    * @param generations oldest first; all but the last are read-only
    */
@@ -98,7 +98,7 @@ public record JobEndpoints(
                 new Endpoint(
                     stage.name(),
                     stage.getExternalSchema(),
-                    stage.key(),
+                    stage.key().or(() -> findOrderingKey(definition.plan().graph(), stage)),
                     TypedSources.describeRule(definition.plan().graph(), stage),
                     isKeyEventTimeProducer(definition.plan().graph(), stage),
                     listChains(definition, stage, history).stream()
@@ -106,6 +106,17 @@ public record JobEndpoints(
                         .distinct()
                         .toList()))
         .toList();
+  }
+
+  private static Optional<KeySpec> findOrderingKey(JobGraph graph, Stage sink) {
+    List<String> names =
+        sink.inputs().stream()
+            .flatMap(input -> input.requiredType().ordering().keys().stream())
+            .toList();
+    return graph.stages().stream()
+        .flatMap(stage -> stage.key().stream())
+        .filter(key -> names.contains(key.name()))
+        .findFirst();
   }
 
   private static boolean isKeyEventTimeProducer(JobGraph graph, Stage source) {

@@ -155,7 +155,7 @@ final class IcebergSourceCommand extends ConnectorCommand {
         int timeColumnId =
             range.map(TimeRange::columnId).orElse(settings.findTimeColumnId(versions));
         Marks marks =
-            new Marks(sender, computeRemainingMinTimes(reader, timeColumnId), lastMarkMicros);
+            new Marks(sender, reader.computeRemainingMinTimes(timeColumnId), lastMarkMicros);
         sendRecords(producer, tag, input, reader, Optional.of(marks));
         if (lastMarkMicros != Times.NONE) {
           sender.sendMarks(
@@ -209,21 +209,6 @@ final class IcebergSourceCommand extends ConnectorCommand {
       Parallel.awaitEnd(next);
       fileExecutor.shutdown();
     }
-  }
-
-  /**
-   * Returns for each file the least time in it and all later ones, and {@link Long#MAX_VALUE} at
-   * the end.
-   */
-  private static long[] computeRemainingMinTimes(TableReader reader, int columnId) {
-    List<TableReader.StoredFile> files = reader.getFiles();
-    long[] times = new long[files.size() + 1];
-    times[files.size()] = Long.MAX_VALUE;
-    for (int index = files.size() - 1; index >= 0; index--) {
-      times[index] =
-          Math.min(times[index + 1], reader.findMinTime(files.get(index).file(), columnId));
-    }
-    return times;
   }
 
   private JobEndpoints.Endpoint findSource(GtflowClient client) {

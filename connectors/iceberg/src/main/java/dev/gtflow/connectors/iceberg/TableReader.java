@@ -97,9 +97,22 @@ final class TableReader {
   }
 
   /**
+   * Returns for each file the least time in it and all later ones, and {@link Long#MAX_VALUE} at
+   * the end.
+   */
+  long[] computeRemainingMinTimes(int columnId) {
+    long[] times = new long[files.size() + 1];
+    times[files.size()] = Long.MAX_VALUE;
+    for (int index = files.size() - 1; index >= 0; index--) {
+      times[index] = Math.min(times[index + 1], findMinTime(files.get(index).file(), columnId));
+    }
+    return times;
+  }
+
+  /**
    * Returns a time that no row of a file precedes in a column, or {@link Times#NONE} if unknown.
    */
-  long findMinTime(DataFile file, int columnId) {
+  private long findMinTime(DataFile file, int columnId) {
     if (file.nullValueCounts() != null
         && Objects.equals(file.nullValueCounts().get(columnId), file.recordCount())) {
       return Long.MAX_VALUE;

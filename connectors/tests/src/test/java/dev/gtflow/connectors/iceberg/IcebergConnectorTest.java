@@ -3,6 +3,7 @@ package dev.gtflow.connectors.iceberg;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.cli.local.ClusterLayout;
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.Producer;
@@ -10,6 +11,7 @@ import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkReader;
 import dev.gtflow.connectors.ChildProcess;
+import dev.gtflow.connectors.JobJars;
 import dev.gtflow.connectors.WordCountCluster;
 import dev.gtflow.testsupport.S3Server;
 import java.io.IOException;
@@ -27,6 +29,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.aws.s3.S3FileIO;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.AfterAll;
@@ -132,11 +135,85 @@ class IcebergConnectorTest {
 
     assertThat(readSink("correction", "invoices"))
         .containsExactlyInAnyOrder(
-            "{\"customer\":\"north-customer\",\"month\":\"2027-01-01\",\"amount\":224.00,\"unpricedKm\":0}",
-            "{\"customer\":\"south-customer\",\"month\":\"2027-01-01\",\"amount\":224.00,\"unpricedKm\":0}");
+            "{\"customer\":\"north-customer\",\"month\":\"2027-01-01\",\"amount\":224.00,\"unpricedKm\":0,\"unverifiedFuel\":0}",
+            "{\"customer\":\"south-customer\",\"month\":\"2027-01-01\",\"amount\":224.00,\"unpricedKm\":0,\"unverifiedFuel\":0}");
     assertThat(readSink("correction", "telemetry-late")).isEmpty();
     assertThat(startConnector(replay.replace("01-18", "01-19")).awaitExit(1))
         .contains("another table or range");
+  }
+
+  @Test
+  void followsAnUpgradeAndReplaysIntoAKeyedSource() throws Exception {
+    String options =
+        writeCatalog(
+                "payments",
+                Map.of(
+                    "type",
+                    "jdbc",
+                    "uri",
+                    "jdbc:sqlite:" + directory.resolve("catalog.db"),
+                    "warehouse",
+                    directory.resolve("payments").toString()))
+            + " --table=bank.payments";
+    String jar = JobJars.writeJar(directory.resolve("payments.jar"), PaymentJob.class).toString();
+    cluster.deployJar(jar, "--name=bank", "--partitions=3");
+    String sink = "iceberg-sink bank copies --name=copies --commit-seconds=0 --trim " + options;
+    ChildProcess running = startConnector(sink);
+    sendPayments(0, 20);
+    running.waitUntil(() -> readSink("bank", "copies").isEmpty());
+    cluster.executeCommand(
+        "job",
+        "upgrade",
+        jar,
+        "--name=bank",
+        "--param=hasCurrency=true",
+        "--rename=Payment.accountId=payer",
+        "--default=Transfer.currency=EUR");
+    sendPayments(20, 40);
+    running.waitUntil(() -> readSink("bank", "copies").isEmpty());
+    // A refused start leaves the running instance alone.
+    assertThat(startConnector(sink + " --partition-by=day(number)").awaitExit(1))
+        .contains("was created without it");
+    sendPayments(40, 60);
+    running.waitUntil(() -> readSink("bank", "copies").isEmpty());
+
+    startConnector("iceberg-source bank transfers --name=all " + options).awaitExit(0);
+
+    // The same key from another producer must reach the partition that has the replayed records.
+    try (GtflowClient client = cluster.connectClient();
+        Producer producer = client.openProducer("bank", "transfers", ProducerOptions.DEFAULT)) {
+      for (int number = 60; number < 80; number++) {
+        String account = "a" + number % 10;
+        producer.sendKeyed(
+            Codecs.STRING,
+            account,
+            Codecs.ofRecord(PaymentJob.Transfer.class),
+            new PaymentJob.Transfer(account, number, "USD"));
+      }
+    }
+    assertThat(groupByFirstField(readSink("bank", "replayed").stream()))
+        .isEqualTo(
+            groupByFirstField(
+                IntStream.range(0, 80)
+                    .mapToObj(
+                        number ->
+                            "{\"payer\":\"a%d\",\"number\":%d,\"currency\":\"%s\"}"
+                                .formatted(number % 10, number, number < 20 ? "EUR" : "USD"))));
+    running.close();
+  }
+
+  private static void sendPayments(int from, int to) throws IOException {
+    try (GtflowClient client = cluster.connectClient();
+        Producer producer = client.openProducer("bank", "payments", ProducerOptions.DEFAULT)) {
+      for (int number = from; number < to; number++) {
+        String account = "a" + number % 10;
+        producer.sendKeyed(
+            Codecs.STRING,
+            account,
+            Codecs.ofRecord(PaymentJob.Payment.class),
+            new PaymentJob.Payment(number, account));
+      }
+    }
   }
 
   private static void checkArchive(String job, Map<String, String> properties) throws Exception {
@@ -166,6 +243,10 @@ class IcebergConnectorTest {
       assertThat(superseded.awaitExit(1)).contains("has taken over");
       assertThat(countRows(tables, name)).isEqualTo(lines.size());
       assertThat(readSink(job, "archive")).isEmpty();
+      Table table = tables.catalog.loadTable(name);
+      assertThat(table.sortOrder().fields())
+          .map(field -> table.schema().findColumnName(field.sourceId()))
+          .containsExactly("truckId", "_position");
 
       String target = job + "-replay";
       cluster.deployJar(FLEET_JAR, "--name=" + target, "--param=archive=true", "--partitions=2");
@@ -180,14 +261,14 @@ class IcebergConnectorTest {
       List<String> expected =
           lines.stream().filter(line -> Set.of(1L, 2L).contains(getDay(line))).toList();
       assertThat(
-              groupByTruck(
+              groupByFirstField(
                   readSink(target, "archive").stream().map(json -> json.replace("\"", ""))))
-          .isEqualTo(groupByTruck(expected.stream()));
+          .isEqualTo(groupByFirstField(expected.stream()));
 
       List<String> rows =
           IndependentReader.readRows(directory, tables.catalog.loadTable(name), "true", properties);
-      assertThat(groupByTruck(rows.stream().map(row -> row.split("\"")[3])))
-          .isEqualTo(groupByTruck(lines.stream()));
+      assertThat(groupByFirstField(rows.stream().map(row -> row.split("\"")[3])))
+          .isEqualTo(groupByFirstField(lines.stream()));
     }
   }
 
@@ -212,7 +293,7 @@ class IcebergConnectorTest {
     return Duration.ofMillis(Long.parseLong(line.split(",")[2]) - FIRST_DAY_MILLIS).toDays();
   }
 
-  private static Map<String, List<String>> groupByTruck(Stream<String> lines) {
+  private static Map<String, List<String>> groupByFirstField(Stream<String> lines) {
     return lines.collect(Collectors.groupingBy(line -> line.split(",")[0]));
   }
 

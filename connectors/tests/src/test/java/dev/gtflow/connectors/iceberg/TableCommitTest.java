@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.StructLike;
@@ -160,6 +161,30 @@ class TableCommitTest {
                     .mapToObj(records::get)
                     .toList());
       }
+    }
+  }
+
+  @Test
+  void computesMarksThatNoLaterRecordPrecedes() throws IOException {
+    try (TestTable table = new TestTable(directory)) {
+      table.createTable(EVENTS, "--partition-by=day(timeMs)");
+      TableWriter writer = table.openWriter(EVENTS);
+      // The third commit has a time before the second's.
+      for (long timeMs : List.of(10L, 30L, 20L, 40L)) {
+        table.appendValues(writer, EVENTS, List.of(new Event("T", timeMs)));
+      }
+      TableReader reader =
+          new TableReader(table.loadTable(), Expressions.alwaysTrue(), Optional.empty());
+      long[] minTimes =
+          reader.computeRemainingMinTimes(table.loadTable().schema().findField("_time").fieldId());
+      ReplayWindows windows =
+          new ReplayWindows(reader, 0, () -> record -> record, table.executor, 1);
+
+      assertThat(
+              Stream.generate(windows::loadWindow)
+                  .takeWhile(Optional::isPresent)
+                  .map(window -> minTimes[window.get().nextFileIndex()]))
+          .containsExactly(20_000L, 20_000L, 40_000L, Long.MAX_VALUE);
     }
   }
 

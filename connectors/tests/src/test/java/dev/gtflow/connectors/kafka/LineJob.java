@@ -12,14 +12,10 @@ import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.IdleTimer;
 import dev.gtflow.api.operator.Output;
+import dev.gtflow.connectors.JobJars;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 
 /**
  * Writes each line to {@code copies}. If lines are keys, it writes idle ones to {@code expired},
@@ -60,15 +56,6 @@ public final class LineJob implements Job {
   }
 
   static Path writeJar(Path directory) throws IOException {
-    Path file = directory.resolve("lines.jar");
-    String entryName = LineJob.class.getName().replace('.', '/') + ".class";
-    try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(file));
-        InputStream classFile = LineJob.class.getResourceAsStream("/" + entryName)) {
-      jar.putNextEntry(new JarEntry("META-INF/services/" + Job.class.getName()));
-      jar.write(LineJob.class.getName().getBytes(StandardCharsets.UTF_8));
-      jar.putNextEntry(new JarEntry(entryName));
-      classFile.transferTo(jar);
-    }
-    return file;
+    return JobJars.writeJar(directory.resolve("lines.jar"), LineJob.class);
   }
 }
