@@ -12,12 +12,12 @@ import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.protocol.read.EncodedChunk;
-import dev.gtflow.protocol.read.FindOffset;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.read.SinkChunk;
 import dev.gtflow.protocol.route.JobRoutes;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
@@ -27,42 +27,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The non-blocking reader. It fetches all partitions of a sink in parallel, at most one response
- * ahead in each, so a consumer that stops costs the cluster nothing. Generations are read one after
- * another, which keeps each key's records in order across a repartitioning. Main loop only.
+ * ahead in each, so a consumer that stops costs the cluster nothing. Parents are read before their
+ * children, and generations one after another, which keeps each key's records in order. Main loop
+ * only.
  */
 public final class AsyncReader {
   private static final int POLL_MILLIS = 5_000;
   private static final int PREFETCH_BYTES = 8 << 20;
 
-  /** Each response doubles it, so a reader of one page does not fetch much more than that. */
-  private static final int INITIAL_FETCH_BYTES = 256 << 10;
-
   private static final int SMALL_PREFETCH_BYTES = 192 << 10;
   private static final int MAX_BULK_FETCH_COUNT = 8;
   private static final long POLL_PERIOD_NANOS_PER_NODE = 250_000;
   private static final long MAX_POLL_PERIOD_NANOS = MILLISECONDS.toNanos(150);
-  private static final long UNKNOWN_END = Long.MAX_VALUE;
-
-  private static final class Partition {
-    final TaskId task;
-    final Deque<EncodedChunk> chunks = new ArrayDeque<>();
-    long endOffset = UNKNOWN_END;
-    long committedOffset;
-    boolean hasResponded;
-    int fetchBytes = INITIAL_FETCH_BYTES;
-    CompletableFuture<?> call = CompletableFuture.completedFuture(null);
-
-    Partition(TaskId task) {
-      this.task = task;
-    }
-  }
 
   private final EventLoop loop;
   private final RouteWatcher routes;
@@ -71,32 +52,36 @@ public final class AsyncReader {
   private final Runnable lagListener;
   private final Cancellable subscription;
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
-  private final Map<TaskId, Long> offsets = new HashMap<>();
 
-  private final Set<Partition> unfinishedPartitions = new LinkedHashSet<>();
-  private final Deque<Partition> readyPartitions = new ArrayDeque<>();
+  private final Set<PartitionFetch> unfinishedPartitions = new LinkedHashSet<>();
+  private final Deque<PartitionFetch> readyPartitions = new ArrayDeque<>();
+
+  /** The generation's partitions that have ended for good, and were read to that end. */
+  private final Set<TaskId> finishedTasks = new HashSet<>();
+
+  /** Those that a reader that does not follow has read to an end that was not final. */
+  private final Map<TaskId, HashRange> abandonedRanges = new HashMap<>();
 
   // Partitions that lag take turns to fetch whole blocks, which bounds memory.
-  private final Set<Partition> bulkPartitions = new HashSet<>();
-  private final Deque<Partition> laggingPartitions = new ArrayDeque<>();
+  private final Set<PartitionFetch> bulkPartitions = new HashSet<>();
+  private final Deque<PartitionFetch> laggingPartitions = new ArrayDeque<>();
 
-  /**
-   * Where the later partitions at {@link ReadRequest#EARLIEST} began before the first batch was
-   * read.
-   */
-  private final Map<TaskId, Long> firstStoredOffsets = new HashMap<>();
+  private final FirstOffsets firstOffsets;
 
   private JobEndpoints.@Nullable Endpoint sink;
   private PartitionSelection selection = PartitionSelection.ALL;
   private ReaderOptions options;
+  private ReadPositions positions;
   private ReadHistory history;
   private CompletableFuture<?> cursorLookup = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> offsetLookup = CompletableFuture.completedFuture(null);
   private @Nullable SinkConversion conversion;
   private int generationIndex;
+  private long scannedRevision;
   private boolean isBulkAllowed;
   private boolean mayFirstRequestWait = true;
   private boolean hasReturnedRecords;
+  private boolean mayCompact;
   private @Nullable CompletableFuture<Void> waiter;
   private @Nullable RequestException failure;
 
@@ -121,10 +106,10 @@ public final class AsyncReader {
     this.sinkName = sinkName;
     this.options = options;
     history = new ReadHistory(options.cursor());
-    options.cursor().ifPresent(cursor -> offsets.putAll(cursor.offsets()));
-
     loop = connection.getLoop();
     routes = connection.watchRoutes(jobName);
+    positions = new ReadPositions(routes, sinkName, options.cursor());
+    firstOffsets = new FirstOffsets(routes, sinkName);
     subscription = routes.addListener(this::followRoutes);
     loop.execute(this::followRoutes);
   }
@@ -136,6 +121,7 @@ public final class AsyncReader {
 
   /** Returns the next batch, or empty at the end. Call it again only after it has completed. */
   public CompletableFuture<Optional<SinkBatch>> readNext() {
+    compactPositions();
     return whenReadable().thenApply(unused -> pollBatch());
   }
 
@@ -155,23 +141,30 @@ public final class AsyncReader {
     if (failure != null) {
       throw failure;
     }
-    Partition partition = readyPartitions.poll();
+    PartitionFetch partition = readyPartitions.poll();
     if (partition == null) {
       return Optional.empty();
     }
     SinkChunk chunk = partition.chunks.remove().decode();
-    offsets.put(partition.task, chunk.getEndOffset());
+    positions.offsets.put(partition.task, chunk.getEndOffset());
     if (!hasReturnedRecords) {
       hasReturnedRecords = true;
-      // These keys continue in later generations, where deleted records would now be a gap.
-      listUnstartedSuccessors(partition)
-          .forEach(task -> offsets.put(task, firstStoredOffsets.getOrDefault(task, 0L)));
+      firstOffsets.applyOffsets(positions, partition.task.groupId());
     }
     continuePartition(partition);
     return Optional.of(
         requireNonNull(conversion)
             .createBatch(partition.task, chunk)
             .withLegacyEndOffset(history.findLegacyEndOffset(partition.task)));
+  }
+
+  /** Forgets finished partitions. {@link #getCursorBefore} then takes only later batches. */
+  void compactPositions() {
+    if (mayCompact && failure == null) {
+      mayCompact = false;
+      positions = positions.compact(history.collectHistoryIds(positions.offsets)::containsKey);
+      history.retainTasks(positions.offsets.keySet());
+    }
   }
 
   boolean hasFailed() {
@@ -190,37 +183,29 @@ public final class AsyncReader {
 
   /** Returns the position before {@code batches}, which are the last ones returned. */
   public Cursor getCursorBefore(Collection<SinkBatch> batches) {
-    Map<TaskId, Long> positions = new HashMap<>(offsets);
-    for (SinkBatch batch : batches) {
-      positions.merge(
-          new TaskId(routes.getJobId(), batch.groupId(), batch.partition()),
-          batch.firstOffset(),
-          Math::min);
+    if (sink == null && options.cursor().isPresent()) {
+      return options.cursor().get();
     }
-    Map<TaskId, Integer> historyIds = history.collectHistoryIds(positions);
     // An id would mark a later generation as begun.
-    int firstGroupId =
-        batches.stream().mapToInt(SinkBatch::groupId).min().orElse(Integer.MAX_VALUE);
-    historyIds.keySet().removeIf(task -> task.groupId() > firstGroupId);
-    Cursor current =
-        new Cursor(
-            routes.getClusterId(),
-            routes.getJobId(),
-            sinkName,
-            positions,
-            historyIds,
-            selection.startGroupId(),
-            selection.rangeGroupId(),
-            selection.firstGroupId());
-    return sink == null ? options.cursor().orElse(current) : current;
+    int lastGroupId = batches.stream().mapToInt(SinkBatch::groupId).min().orElse(Integer.MAX_VALUE);
+    return createCursor(positions.rewindTo(batches), lastGroupId, selection);
+  }
+
+  private Cursor createCursor(ReadPositions current, int lastGroupId, PartitionSelection selected) {
+    Map<TaskId, Integer> historyIds = history.collectHistoryIds(current.offsets);
+    historyIds.keySet().removeIf(task -> task.groupId() > lastGroupId);
+    return current.compact(historyIds::containsKey).toCursor(historyIds, selected);
   }
 
   /** Returns whether stored records may lie ahead that the reader has not fetched yet. */
   public boolean isCatchingUp() {
     return sink == null
         || generationIndex < sink.generations().size() - 1
+        || isAwaitingRoutes()
         || unfinishedPartitions.stream()
-            .anyMatch(partition -> getOffset(partition) < partition.committedOffset);
+            .anyMatch(
+                partition ->
+                    getOffset(partition) < partition.committedOffset || !isRouted(partition.task));
   }
 
   /** Makes a partition without new records respond at once to a follower's first request. */
@@ -268,19 +253,24 @@ public final class AsyncReader {
           .ifPresent(
               cursor -> cursor.checkSink(routes.getClusterId(), routes.getJobId(), sinkName));
       if (!current.equals(sink)) {
-        history.checkPartitions(current);
+        history.checkPartitions(routes, current);
         if (sink == null) {
-          selection = PartitionSelection.create(options.partitions(), options.cursor(), current);
+          selection =
+              PartitionSelection.create(routes, options.partitions(), options.cursor(), current);
         }
-        selection.checkNumbers(current);
+        selection.checkNumbers(routes, current);
         // End offsets that were confirmed before a repartitioning are not final.
         sink = current;
         conversion = new SinkConversion(current.schema(), routes.listSchemaChanges(sinkName));
-        if (offsets.isEmpty()) {
-          startAtOldestRecords(current);
+        if (positions.offsets.isEmpty()) {
+          positions.startAtOldestRecords(current);
         }
         startGeneration();
         opened.complete(null);
+        wakeWaiter();
+      } else if (offsetLookup.isDone()
+          && routes.getLayout(getGeneration().groupId()).revision() != scannedRevision) {
+        startReadyPartitions();
         wakeWaiter();
       }
     } catch (RequestException e) {
@@ -298,47 +288,100 @@ public final class AsyncReader {
           }
           options = options.withCursor(cursor);
           history = new ReadHistory(options.cursor());
-          offsets.clear();
-          offsets.putAll(cursor.offsets());
+          positions = new ReadPositions(routes, sinkName, options.cursor());
           loop.execute(this::followRoutes);
         });
   }
 
-  /** Partitions that are created later start at offset 0, so deleted records are reported. */
-  private void startAtOldestRecords(JobEndpoints.Endpoint endpoint) {
-    for (JobEndpoints.Generation generation : endpoint.generations()) {
-      routes
-          .listTasks(generation.groupId())
-          .forEach(task -> offsets.put(task, ReadRequest.EARLIEST));
-    }
-  }
-
-  private long getOffset(Partition partition) {
-    return offsets.getOrDefault(partition.task, 0L);
+  private long getOffset(PartitionFetch partition) {
+    return positions.getOffset(partition.task);
   }
 
   private void startGeneration() {
     cancelFetches();
+    finishedTasks.clear();
+    abandonedRanges.clear();
     if (!isAtEnd()) {
       try {
-        List<TaskId> tasks = listSelectedTasks(getGeneration().groupId());
-        selection.checkRanges(routes, requireNonNull(sink), tasks);
-        tasks.forEach(task -> unfinishedPartitions.add(new Partition(task)));
+        selection.checkGeneration(routes, requireNonNull(sink), getGeneration().groupId());
       } catch (RequestException e) {
         stop(e);
         return;
       }
-      if (unfinishedPartitions.isEmpty() && !isFollowingGeneration()) {
-        generationIndex++;
-        startGeneration();
-        return;
-      }
-      unfinishedPartitions.forEach(this::fetchRecords);
+      startReadyPartitions();
     }
   }
 
-  private List<TaskId> listSelectedTasks(int groupId) {
-    return selection.listTasks(routes, requireNonNull(sink), groupId);
+  /** Follows a change of the layout or the end of a partition. */
+  private void startReadyPartitions() {
+    int groupId = getGeneration().groupId();
+    scannedRevision = routes.getLayout(groupId).revision();
+    mayCompact = true;
+    finishedTasks.removeIf(routes::isDeleted);
+    Map<TaskId, HashRange> unfinishedRanges = new HashMap<>(abandonedRanges);
+    for (PartitionFetch partition : List.copyOf(unfinishedPartitions)) {
+      if (partition.chunks.isEmpty() && routes.isDeleted(partition.task)) {
+        removePartition(partition);
+      } else {
+        unfinishedRanges.put(partition.task, partition.range);
+      }
+    }
+    GenerationScan scan;
+    try {
+      scan =
+          new GenerationScan(
+              routes,
+              positions,
+              selection,
+              selection.createOwnership(routes, requireNonNull(sink), groupId));
+      scan.scanTasks(groupId, unfinishedRanges, finishedTasks);
+    } catch (RequestException e) {
+      stop(e);
+      return;
+    }
+    List<PartitionFetch> started = new ArrayList<>();
+    scan.readyRanges.forEach((task, range) -> started.add(new PartitionFetch(task, range)));
+    unfinishedPartitions.addAll(started);
+    if (!scan.handoffs.isEmpty()
+        && unfinishedPartitions.stream().allMatch(partition -> isRouted(partition.task))) {
+      // The caller gets the batches that this reader has returned before it gets the error.
+      stop(
+          selection.createHandoffError(
+              scan.handoffs,
+              createCursor(positions, Integer.MAX_VALUE, selection.acceptHandoffs(scan.handoffs))));
+    } else if (unfinishedPartitions.isEmpty() && !isFollowingGeneration() && !isAwaitingRoutes()) {
+      generationIndex++;
+      startGeneration();
+    } else {
+      for (PartitionFetch partition : started) {
+        if (!isPassed(partition)) {
+          positions.beginTask(partition.task, partition.range);
+        }
+        fetchRecords(partition);
+      }
+      startBulkFetches();
+    }
+  }
+
+  private void removePartition(PartitionFetch partition) {
+    partition.call.cancel(false);
+    unfinishedPartitions.remove(partition);
+    bulkPartitions.remove(partition);
+    laggingPartitions.remove(partition);
+  }
+
+  /** Returns whether the start cursor has finished the partition, which is only checked. */
+  private boolean isPassed(PartitionFetch partition) {
+    return positions.frontier.hasPassed(partition.task, partition.range);
+  }
+
+  private boolean isRouted(TaskId task) {
+    return routes.getRangeMap(task.groupId()).findEntry(task.partition()).isPresent();
+  }
+
+  /** Returns whether a partition has ended, and the routes do not show its children yet. */
+  private boolean isAwaitingRoutes() {
+    return !isAtEnd() && isCurrentGeneration() && finishedTasks.stream().anyMatch(this::isRouted);
   }
 
   private JobEndpoints.Generation getGeneration() {
@@ -346,54 +389,33 @@ public final class AsyncReader {
   }
 
   private boolean isFollowingGeneration() {
-    return options.isFollowing()
-        && getGeneration().equals(requireNonNull(sink).getCurrentGeneration());
+    return options.isFollowing() && isCurrentGeneration();
   }
 
-  private List<TaskId> listUnstartedSuccessors(Partition partition) {
-    return offsets.entrySet().stream()
-        .filter(entry -> entry.getValue() == ReadRequest.EARLIEST)
-        .map(Map.Entry::getKey)
-        .filter(task -> task.groupId() > partition.task.groupId())
-        .sorted()
-        .toList();
+  private boolean isCurrentGeneration() {
+    return getGeneration().equals(requireNonNull(sink).getCurrentGeneration());
   }
 
   /**
-   * Before the first batch, finds what later generations have deleted already, which is no gap. The
+   * Before the first batch, finds what later partitions have deleted already, which is no gap. The
    * generation is then fetched again, since its records may have been deleted meanwhile.
    *
    * @return whether a lookup has begun
    */
-  private boolean lookUpFirstOffsets(Partition partition) {
-    List<TaskId> tasks =
-        listUnstartedSuccessors(partition).stream()
-            .filter(task -> !firstStoredOffsets.containsKey(task))
-            .collect(Collectors.groupingBy(TaskId::groupId, TreeMap::new, Collectors.toSet()))
-            .entrySet()
-            .stream()
-            .flatMap(
-                group ->
-                    listSelectedTasks(group.getKey()).stream().filter(group.getValue()::contains))
-            .toList();
+  private boolean lookUpFirstOffsets(PartitionFetch partition) {
+    List<TaskId> tasks = firstOffsets.listUnknownTasks(positions, partition.task.groupId());
     if (tasks.isEmpty()) {
       return false;
     }
     cancelFetches();
-    CompletableFuture<Map<TaskId, FindOffset.Response>> lookup =
-        TaskCall.startAll(
-            routes,
-            tasks,
-            task -> new FindOffset(task, sinkName, FindOffset.FIRST_STORED),
-            FindOffset.Response.class);
+    CompletableFuture<?> lookup = firstOffsets.lookUpOffsets(tasks);
     offsetLookup = lookup;
     Futures.onCompletion(
         lookup,
-        (responses, cause) -> {
+        (unused, cause) -> {
           if (cause == null) {
-            responses.forEach(
-                (task, response) -> firstStoredOffsets.put(task, Math.max(0, response.offset())));
             startGeneration();
+            wakeWaiter();
           } else if (!lookup.isCancelled()) {
             stop(RequestException.from(cause));
           }
@@ -401,32 +423,46 @@ public final class AsyncReader {
     return true;
   }
 
-  private void continuePartition(Partition partition) {
+  private void continuePartition(PartitionFetch partition) {
     if (!partition.chunks.isEmpty()) {
       readyPartitions.add(partition);
       return;
     }
     bulkPartitions.remove(partition);
     long offset = Math.max(0, getOffset(partition));
-    if (offset >= partition.endOffset) {
-      unfinishedPartitions.remove(partition);
+    if (offset >= partition.endOffset || routes.isDeleted(partition.task)) {
+      finishPartition(partition);
     } else if (offset < partition.committedOffset) {
       laggingPartitions.add(partition);
     } else {
       scheduleFetch(partition);
     }
-    if (unfinishedPartitions.isEmpty()) {
-      generationIndex++;
-      startGeneration();
-    } else if (isBulkAllowed) {
-      startBulkFetches();
-    } else if (!laggingPartitions.isEmpty()) {
+    startBulkFetches();
+    if (!isBulkAllowed && !laggingPartitions.isEmpty()) {
       lagListener.run();
     }
   }
 
+  /** The children of a partition whose confirmed end was not final had no records at that time. */
+  private void finishPartition(PartitionFetch partition) {
+    unfinishedPartitions.remove(partition);
+    if (partition.isFinal || !isCurrentGeneration()) {
+      finishedTasks.add(partition.task);
+    } else if (!routes.isDeleted(partition.task)) {
+      abandonedRanges.put(partition.task, partition.range);
+    }
+    if (!isRouted(partition.task) || unfinishedPartitions.isEmpty()) {
+      startReadyPartitions();
+    }
+    if (partition.isFinal && failure == null && isAwaitingRoutes()) {
+      routes.refreshRoutes();
+    }
+  }
+
   private void startBulkFetches() {
-    while (!laggingPartitions.isEmpty() && bulkPartitions.size() < MAX_BULK_FETCH_COUNT) {
+    while (isBulkAllowed
+        && !laggingPartitions.isEmpty()
+        && bulkPartitions.size() < MAX_BULK_FETCH_COUNT) {
       bulkPartitions.add(laggingPartitions.element());
       fetchRecords(laggingPartitions.remove());
     }
@@ -437,11 +473,11 @@ public final class AsyncReader {
    * process share, so that their requests take one socket write. Slots are further apart in larger
    * clusters, and staggered among the nodes.
    */
-  private void scheduleFetch(Partition partition) {
-    JobRoutes.Owner owner = requireNonNull(routes.findOwner(partition.task));
+  private void scheduleFetch(PartitionFetch partition) {
+    JobRoutes.Owner owner = routes.findOwner(partition.task);
     long periodNanos =
         Math.min(routes.getNodeCount() * POLL_PERIOD_NANOS_PER_NODE, MAX_POLL_PERIOD_NANOS);
-    long phaseNanos = owner.address().hashCode() * POLL_PERIOD_NANOS_PER_NODE;
+    long phaseNanos = owner == null ? 0 : owner.address().hashCode() * POLL_PERIOD_NANOS_PER_NODE;
     loop.schedule(
         Math.floorMod(phaseNanos - loop.nowNanos(), periodNanos),
         () -> {
@@ -451,9 +487,9 @@ public final class AsyncReader {
         });
   }
 
-  private void fetchRecords(Partition partition) {
+  private void fetchRecords(PartitionFetch partition) {
     boolean isFollowing = isFollowingGeneration();
-    int partitionCount = getGeneration().partitionCount();
+    int partitionCount = routes.countTasks(partition.task.groupId());
     boolean isBulk =
         (isBulkAllowed && partitionCount <= MAX_BULK_FETCH_COUNT)
             || bulkPartitions.contains(partition);
@@ -462,18 +498,21 @@ public final class AsyncReader {
         isFollowing
             && getOffset(partition) != ReadRequest.EARLIEST
             && (mayFirstRequestWait || partition.hasResponded);
+    Optional<Integer> historyId = history.findHistoryId(partition.task, getOffset(partition));
     ReadRequest request =
-        new ReadRequest(
-            partition.task,
-            sinkName,
-            getOffset(partition),
-            history.findHistoryId(partition.task, getOffset(partition)),
-            Math.min(
-                partition.fetchBytes,
-                (isBulkAllowed ? PREFETCH_BYTES : SMALL_PREFETCH_BYTES) / shareCount),
-            !isBulk,
-            mayWait ? POLL_MILLIS : 0,
-            !isFollowing && partition.endOffset == UNKNOWN_END);
+        isPassed(partition)
+            ? ReadRequest.createProbe(partition.task, sinkName, getOffset(partition), historyId)
+            : new ReadRequest(
+                partition.task,
+                sinkName,
+                getOffset(partition),
+                historyId,
+                Math.min(
+                    partition.fetchBytes,
+                    (isBulkAllowed ? PREFETCH_BYTES : SMALL_PREFETCH_BYTES) / shareCount),
+                !isBulk,
+                mayWait ? POLL_MILLIS : 0,
+                !isFollowing && partition.endOffset == PartitionFetch.UNKNOWN_END);
     CompletableFuture<ReadRequest.Response> call =
         TaskCall.start(
             routes, partition.task, request, ReadRequest.Response.class, request.waitMillis());
@@ -484,7 +523,7 @@ public final class AsyncReader {
   }
 
   private void handleResponse(
-      Partition partition,
+      PartitionFetch partition,
       ReadRequest request,
       ReadRequest.Response response,
       @Nullable Throwable cause) {
@@ -496,6 +535,10 @@ public final class AsyncReader {
       return;
     }
     try {
+      if (isPassed(partition)) {
+        checkPassedPartition(partition, response);
+        return;
+      }
       history.addResponse(partition.task, response);
     } catch (RequestException e) {
       stop(e);
@@ -504,20 +547,18 @@ public final class AsyncReader {
     if (!hasReturnedRecords && !response.chunks().isEmpty() && lookUpFirstOffsets(partition)) {
       return;
     }
-    partition.hasResponded = true;
-    partition.committedOffset = response.endOffset();
-    if (request.confirmsEnd()) {
-      partition.endOffset = response.endOffset();
-    }
-    partition.chunks.addAll(response.chunks());
-    if (!partition.chunks.isEmpty()) {
-      partition.fetchBytes = Math.min(2 * partition.fetchBytes, PREFETCH_BYTES);
-      offsets.replace(
-          partition.task, ReadRequest.EARLIEST, partition.chunks.element().firstOffset());
-    } else if (!request.isSizeStrict() || response.endOffset() == 0) {
-      offsets.replace(partition.task, ReadRequest.EARLIEST, response.endOffset());
-    }
+    partition.addResponse(request, response, positions.offsets, PREFETCH_BYTES);
     continuePartition(partition);
+    wakeWaiter();
+  }
+
+  private void checkPassedPartition(PartitionFetch partition, ReadRequest.Response response) {
+    if (!response.isFinal()
+        || response.endOffset() > positions.offsets.getOrDefault(partition.task, Long.MAX_VALUE)) {
+      throw ReadHistory.createLostGenerationError();
+    }
+    partition.isFinal = true;
+    finishPartition(partition);
     wakeWaiter();
   }
 

@@ -19,8 +19,9 @@ import java.util.TreeMap;
  * A position in one sink. It stays valid across failovers, upgrades and repartitioning.
  *
  * @param clusterId needed because every cluster numbers its jobs from 1; 0 if unknown
- * @param offsets the next offset of each partition; an absent partition is at offset 0, and {@link
- *     ReadRequest#EARLIEST} marks one that a reader without a cursor has not reached yet
+ * @param offsets the next offset of each partition; an absent partition is at offset 0 unless
+ *     {@code ranges} shows it as finished, and {@link ReadRequest#EARLIEST} marks one that a reader
+ *     without a cursor has not reached yet
  * @param historyIds for each partition, the {@link HistoryRun} of the record before its offset. A
  *     partition without one is not checked against a restore of older disks.
  * @param startGroupId the generation that was current when a reader of some partitions began, if
@@ -37,7 +38,8 @@ public record Cursor(
     Map<TaskId, Integer> historyIds,
     @Since(FormatLevel.V3) int startGroupId,
     @Since(FormatLevel.V4) int rangeGroupId,
-    @Since(FormatLevel.V4) int firstGroupId) {
+    @Since(FormatLevel.V4) int firstGroupId,
+    @Since(FormatLevel.V4) CursorRanges ranges) {
   public static final int NO_GROUP = -1;
 
   private static final int FORMAT_VERSION = 3;
@@ -47,6 +49,9 @@ public record Cursor(
 
   /** Written only for a reader of some partitions. */
   private static final int RANGE_FORMAT_VERSION = 5;
+
+  /** Written only once a partition has split or merged. */
+  private static final int FRONTIER_FORMAT_VERSION = 6;
 
   private static final long UNKNOWN_CLUSTER_ID = 0;
 
@@ -59,6 +64,8 @@ public record Cursor(
   private record Version4(Version3 positions, int startGroupId) {}
 
   private record Version5(Version4 cursor, int rangeGroupId, int firstGroupId) {}
+
+  private record Version6(Version5 cursor, CursorRanges ranges) {}
 
   private record Position(TaskId task, long offset, Optional<Integer> historyId) {}
 
@@ -83,7 +90,16 @@ public record Cursor(
       Map<TaskId, Long> offsets,
       Map<TaskId, Integer> historyIds,
       int startGroupId) {
-    this(clusterId, jobId, sinkName, offsets, historyIds, startGroupId, NO_GROUP, 0);
+    this(
+        clusterId,
+        jobId,
+        sinkName,
+        offsets,
+        historyIds,
+        startGroupId,
+        NO_GROUP,
+        0,
+        CursorRanges.NONE);
   }
 
   /** Creates a cursor that any history of the sink accepts. */
@@ -111,7 +127,9 @@ public record Cursor(
             START_GROUP_FORMAT_VERSION,
             Cursor::decodeVersion4,
             RANGE_FORMAT_VERSION,
-            Cursor::decodeVersion5));
+            Cursor::decodeVersion5,
+            FRONTIER_FORMAT_VERSION,
+            Cursor::decodeVersion6));
   }
 
   /** Returns URL-safe text. */
@@ -121,16 +139,33 @@ public record Cursor(
         (task, offset) ->
             positions.add(new Position(task, offset, Optional.ofNullable(historyIds.get(task)))));
     Version3 content = new Version3(clusterId, jobId, sinkName, positions);
-    if (rangeGroupId != NO_GROUP) {
+    Version5 selection =
+        new Version5(new Version4(content, startGroupId), rangeGroupId, firstGroupId);
+    if (!ranges.equals(CursorRanges.NONE)) {
       return TokenText.encode(
-          Version5.class,
-          RANGE_FORMAT_VERSION,
-          new Version5(new Version4(content, startGroupId), rangeGroupId, firstGroupId));
+          Version6.class, FRONTIER_FORMAT_VERSION, new Version6(selection, ranges));
+    }
+    if (rangeGroupId != NO_GROUP) {
+      return TokenText.encode(Version5.class, RANGE_FORMAT_VERSION, selection);
     }
     return startGroupId == 0
         ? TokenText.encode(Version3.class, FORMAT_VERSION, content)
         : TokenText.encode(
             Version4.class, START_GROUP_FORMAT_VERSION, new Version4(content, startGroupId));
+  }
+
+  /** Returns this cursor with other offsets for the same partitions. */
+  public Cursor withOffsets(Map<TaskId, Long> newOffsets) {
+    return new Cursor(
+        clusterId,
+        jobId,
+        sinkName,
+        newOffsets,
+        historyIds,
+        startGroupId,
+        rangeGroupId,
+        firstGroupId,
+        ranges);
   }
 
   /** Throws a {@link RequestException} if this is a cursor of another sink, job or cluster. */
@@ -176,21 +211,26 @@ public record Cursor(
   }
 
   private static Cursor decodeVersion5(Bytes content) {
-    Version5 stored = WireFormat.of(Version5.class).decode(content);
-    return createCursor(stored.cursor().positions(), stored.cursor().startGroupId())
-        .withRanges(stored.rangeGroupId(), stored.firstGroupId());
+    return createCursor(WireFormat.of(Version5.class).decode(content), CursorRanges.NONE);
   }
 
-  Cursor withRanges(int newRangeGroupId, int newFirstGroupId) {
+  private static Cursor decodeVersion6(Bytes content) {
+    Version6 stored = WireFormat.of(Version6.class).decode(content);
+    return createCursor(stored.cursor(), stored.ranges());
+  }
+
+  private static Cursor createCursor(Version5 stored, CursorRanges ranges) {
+    Cursor base = createCursor(stored.cursor().positions(), stored.cursor().startGroupId());
     return new Cursor(
-        clusterId,
-        jobId,
-        sinkName,
-        offsets,
-        historyIds,
-        startGroupId,
-        newRangeGroupId,
-        newFirstGroupId);
+        base.clusterId,
+        base.jobId,
+        base.sinkName,
+        base.offsets,
+        base.historyIds,
+        base.startGroupId,
+        stored.rangeGroupId(),
+        stored.firstGroupId(),
+        ranges);
   }
 
   private static Cursor createCursor(Version3 cursor, int startGroupId) {

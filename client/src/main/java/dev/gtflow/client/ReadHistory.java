@@ -1,6 +1,7 @@
 package dev.gtflow.client;
 
 import dev.gtflow.api.internal.plan.JobEndpoints;
+import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.HistoryRun;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -18,9 +20,11 @@ final class ReadHistory {
   private final Map<TaskId, NavigableMap<Long, Integer>> historyIdsByFirstOffset = new HashMap<>();
   private final Map<TaskId, Long> startOffsets;
   private final int lastReadGroupId;
+  private final boolean hasStartFrontier;
 
   ReadHistory(Optional<Cursor> start) {
     startOffsets = start.map(Cursor::offsets).orElse(Map.of());
+    hasStartFrontier = start.filter(cursor -> !cursor.ranges().frontier().isEmpty()).isPresent();
     Map<TaskId, Integer> startIds = start.map(Cursor::historyIds).orElse(Map.of());
     // An offset without an id may be the oldest stored one of a partition that is still unread.
     lastReadGroupId =
@@ -56,17 +60,18 @@ final class ReadHistory {
     return ids;
   }
 
-  /** Refuses partitions that the sink never had. Routes may lag, so newer groups are accepted. */
-  void checkPartitions(JobEndpoints.Endpoint sink) {
+  /** Refuses partitions that the sink never had. Routes may lag, so newer ones are accepted. */
+  void checkPartitions(RouteWatcher routes, JobEndpoints.Endpoint sink) {
+    int currentGroupId = sink.getCurrentGeneration().groupId();
     streamReadTasks()
-        .filter(task -> task.groupId() <= sink.getCurrentGeneration().groupId())
         .filter(
             task ->
-                sink.generations().stream()
-                    .noneMatch(
-                        generation ->
-                            generation.groupId() == task.groupId()
-                                && task.partition() < generation.partitionCount()))
+                task.groupId() < currentGroupId
+                    || (task.groupId() == currentGroupId && !hasStartFrontier))
+        .filter(
+            task ->
+                !sink.hasGroup(task.groupId())
+                    || task.partition() >= routes.getLayout(task.groupId()).nextPartition())
         .findAny()
         .ifPresent(
             task -> {
@@ -85,6 +90,10 @@ final class ReadHistory {
     response.history().forEach(run -> addRun(task, run));
   }
 
+  void retainTasks(Set<TaskId> tasks) {
+    historyIdsByFirstOffset.keySet().retainAll(tasks);
+  }
+
   private Stream<TaskId> streamReadTasks() {
     return startOffsets.entrySet().stream()
         .filter(entry -> entry.getValue() > 0)
@@ -97,7 +106,7 @@ final class ReadHistory {
         .put(run.firstOffset(), run.historyId());
   }
 
-  private static RequestException createLostGenerationError() {
+  static RequestException createLostGenerationError() {
     return new RequestException(
         ReadRequest.INVALID_CURSOR,
         "the cursor has passed a repartitioning that this job has not had; were the data directories restored from older copies?");

@@ -6,6 +6,7 @@ import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.read.HistoryRun;
 import dev.gtflow.protocol.read.ReadRequest;
 import java.util.List;
@@ -44,12 +45,13 @@ final class RestoredCursors {
     for (Map.Entry<TaskId, Long> position : cursor.offsets().entrySet()) {
       TaskId task = position.getKey();
       boolean exists =
-          sink.hasGroup(task.groupId()) && task.partition() < routes.countTasks(task.groupId());
+          sink.hasGroup(task.groupId())
+              && task.partition() < routes.getLayout(task.groupId()).nextPartition();
       boolean hasRandomId =
           cursor.historyIds().getOrDefault(task, HistoryRun.INITIAL_HISTORY_ID)
               != HistoryRun.INITIAL_HISTORY_ID;
-      if ((!exists && task.groupId() < origin.nextGroupId())
-          || (position.getValue() > 0 && !hasRandomId)) {
+      if ((!exists && task.groupId() < origin.nextGroupId() && cursor.ranges().frontier().isEmpty())
+          || (position.getValue() > 0 && !hasRandomId && !routes.isDeleted(task))) {
         return false;
       }
     }
@@ -75,11 +77,36 @@ final class RestoredCursors {
         .entrySet()
         .removeIf(
             entry -> entry.getKey().groupId() >= origin.nextGroupId() && entry.getValue() <= 0);
+    // The same holds for the children of splits, so only records show that those are common.
+    Map<TaskId, HashRange> frontier = new TreeMap<>();
+    cursor
+        .ranges()
+        .frontier()
+        .forEach(
+            (task, range) -> {
+              if (cursor.offsets().getOrDefault(task, 0L) > 0) {
+                frontier.put(task.withJobId(routes.getJobId()), range);
+              }
+            });
+    offsets
+        .entrySet()
+        .removeIf(entry -> entry.getValue() <= 0 && !hasExisted(routes, entry.getKey()));
     if (cursor.rangeGroupId() >= origin.nextGroupId()
-        || offsets.keySet().stream().anyMatch(task -> task.groupId() >= origin.nextGroupId())) {
+        || offsets.keySet().stream()
+            .anyMatch(
+                task -> task.groupId() >= origin.nextGroupId() || !hasExisted(routes, task))) {
       return CompletableFuture.failedFuture(createPastCutError(routes, cursor, origin));
     }
-    return TaskCall.startAll(
+    if (offsets.isEmpty() && !cursor.offsets().isEmpty()) {
+      // An empty cursor would begin at the oldest stored records.
+      offsets.put(
+          new TaskId(
+              routes.getJobId(),
+              routes.getSink(cursor.sinkName()).generations().get(0).groupId(),
+              0),
+          0L);
+    }
+    return TaskCall.startAllStored(
             routes,
             List.copyOf(offsets.keySet()),
             task ->
@@ -100,13 +127,27 @@ final class RestoredCursors {
                     historyIds,
                     cursor.startGroupId(),
                     cursor.rangeGroupId(),
-                    cursor.firstGroupId());
+                    cursor.firstGroupId(),
+                    new CursorRanges(
+                        frontier,
+                        cursor.ranges().numbers(),
+                        cursor.ranges().numberedRanges(),
+                        Map.of()));
               }
               RequestException failure = RequestException.from(cause);
               throw failure.getCode().equals(ReadRequest.INVALID_CURSOR)
                   ? createPastCutError(routes, cursor, origin)
                   : failure;
             });
+  }
+
+  private static boolean hasExisted(RouteWatcher routes, TaskId task) {
+    return routes.hasLayout(task.groupId())
+        && (routes.isDeleted(task)
+            || routes
+                .getLayout(task.groupId())
+                .collectReadableRanges()
+                .containsKey(task.partition()));
   }
 
   private static RequestException createPastCutError(

@@ -91,6 +91,7 @@ public final class SinkReader implements AutoCloseable {
    * loop and the caller's thread takes milliseconds.
    */
   private void transferBatches() {
+    reader.compactPositions();
     for (int byteCount = 0; byteCount < TRANSFER_BYTES; ) {
       Optional<SinkBatch> batch = reader.pollBatch();
       if (batch.isEmpty()) {

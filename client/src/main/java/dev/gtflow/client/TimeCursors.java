@@ -1,14 +1,20 @@
 package dev.gtflow.client;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.read.FindOffset;
 import dev.gtflow.protocol.read.ReadRequest;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -19,53 +25,66 @@ public final class TimeCursors {
   /** Returns a cursor before every record that was committed at or after {@code time}. */
   public static CompletableFuture<Cursor> findCursor(
       RouteWatcher routes, String sinkName, Instant time) {
-    int startGroupId = PartitionSelection.findStartGroupId(routes.getSink(sinkName));
-    List<TaskId> tasks =
-        routes.getSink(sinkName).generations().stream()
-            .flatMap(generation -> routes.listTasks(generation.groupId()).stream())
-            .toList();
-    return TaskCall.startAll(
+    JobEndpoints.Endpoint sink = routes.getSink(sinkName);
+    PartitionSelection selection =
+        PartitionSelection.createAll(PartitionSelection.findStartGroupId(routes, sink));
+    ReadPositions positions = new ReadPositions(routes, sinkName, Optional.empty());
+    positions.startAtOldestRecords(sink);
+    Map<TaskId, Long> offsets = positions.offsets;
+    NavigableMap<TaskId, HashRange> ranges = new TreeMap<>();
+    sink.generations()
+        .forEach(generation -> ranges.putAll(routes.collectReadableRanges(generation.groupId())));
+    return TaskCall.startAllStored(
             routes,
-            tasks,
+            List.copyOf(ranges.keySet()),
             task -> new FindOffset(task, sinkName, time.toEpochMilli()),
             FindOffset.Response.class)
         .thenCompose(
             responses -> {
-              Map<TaskId, Long> offsets = new TreeMap<>();
               responses.forEach((task, response) -> offsets.put(task, response.offset()));
-              // A cursor that has passed a record must have finished all generations before it.
-              int lastGroupId =
-                  listStartedTasks(offsets).stream().mapToInt(TaskId::groupId).max().orElse(0);
-              List<TaskId> finishedTasks =
-                  tasks.stream().filter(task -> task.groupId() < lastGroupId).toList();
-              return probePartitions(routes, sinkName, finishedTasks, offsets)
-                  .thenAccept(
-                      ends -> ends.forEach((task, end) -> offsets.put(task, end.endOffset())))
-                  .thenCompose(
-                      unused ->
-                          probePartitions(routes, sinkName, listStartedTasks(offsets), offsets))
-                  .thenApply(
-                      probes ->
-                          new Cursor(
-                              routes.getClusterId(),
-                              routes.getJobId(),
-                              sinkName,
-                              offsets,
-                              collectHistoryIds(probes),
-                              startGroupId));
+              // A cursor that has passed a record must have finished all partitions before it.
+              int lastGroupId = 0;
+              for (TaskId task : listStartedTasks(offsets, responses.keySet())) {
+                positions.beginTask(task, requireNonNull(ranges.get(task)));
+                lastGroupId = task.groupId();
+              }
+              return probePartitions(
+                  routes, sinkName, listFinishedTasks(positions, ranges, lastGroupId), offsets);
+            })
+        .thenCompose(
+            ends -> {
+              ends.forEach((task, end) -> offsets.put(task, end.endOffset()));
+              // Only a partition with a range is compacted.
+              ends.keySet()
+                  .forEach(task -> positions.beginTask(task, requireNonNull(ranges.get(task))));
+              return probePartitions(
+                  routes, sinkName, listStartedTasks(offsets, ranges.keySet()), offsets);
+            })
+        .thenApply(
+            probes -> {
+              Map<TaskId, Integer> historyIds = collectHistoryIds(probes);
+              return positions.compact(historyIds::containsKey).toCursor(historyIds, selection);
             });
   }
 
-  private static List<TaskId> listStartedTasks(Map<TaskId, Long> offsets) {
-    return offsets.entrySet().stream()
-        .filter(entry -> entry.getValue() > 0)
+  private static List<TaskId> listFinishedTasks(
+      ReadPositions positions, Map<TaskId, HashRange> ranges, int lastGroupId) {
+    return ranges.entrySet().stream()
+        .filter(
+            entry ->
+                entry.getKey().groupId() < lastGroupId
+                    || positions.frontier.hasPassed(entry.getKey(), entry.getValue()))
         .map(Map.Entry::getKey)
         .toList();
   }
 
+  private static List<TaskId> listStartedTasks(Map<TaskId, Long> offsets, Set<TaskId> tasks) {
+    return tasks.stream().filter(task -> offsets.getOrDefault(task, 0L) > 0).toList();
+  }
+
   private static CompletableFuture<Map<TaskId, ReadRequest.Response>> probePartitions(
       RouteWatcher routes, String sinkName, List<TaskId> tasks, Map<TaskId, Long> offsets) {
-    return TaskCall.startAll(
+    return TaskCall.startAllStored(
         routes,
         tasks,
         task ->

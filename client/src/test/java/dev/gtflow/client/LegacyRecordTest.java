@@ -69,7 +69,8 @@ class LegacyRecordTest {
             1,
             List.of(),
             3,
-            List.of(new HistoryRun(0, HistoryRun.INITIAL_HISTORY_ID), new HistoryRun(2, 7))));
+            List.of(new HistoryRun(0, HistoryRun.INITIAL_HISTORY_ID), new HistoryRun(2, 7)),
+            false));
     SinkBatch batch =
         new SinkBatch(0, 0, 0, 3, records.toBytes(), CUSTOM_CODEC.getSchema())
             .withLegacyEndOffset(history.findLegacyEndOffset(TASK));

@@ -156,7 +156,7 @@ public final class Node {
             List.of(
                 new SourcePlugin(services, settings.source()),
                 new SourceSamplePlugin(services),
-                new SinkPlugin(services, settings.sink()),
+                new SinkPlugin(services, settings.sink(), control.getJobCatalog()),
                 new BookmarkPlugin(messenger, environment.getMemoryBudget()),
                 new EntryNodePlugin(services),
                 new RelayPlugin(

@@ -20,6 +20,11 @@ public interface LogService {
   /** Returns whether any owner has finished opening the log. */
   boolean exists(LogId log);
 
+  /** Returns whether a backup is copying the log, which must then not be deleted. */
+  default boolean isPinned(LogId log) {
+    return false;
+  }
+
   /** Returns the most members that a new segment may have. */
   int getMaxStripeWidth();
 

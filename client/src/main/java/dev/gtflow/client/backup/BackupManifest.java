@@ -29,8 +29,9 @@ public record BackupManifest(String id, JobCut cut, Map<LogId, List<Chunk>> chun
   /** Returns a checksum, the format level and the manifest. */
   public Bytes encode() {
     WireWriter body = new WireWriter();
-    body.writeVarInt(FormatLevel.BASE);
-    WireFormat.of(BackupManifest.class).write(body, this);
+    // Only level 4 has the layouts of task groups.
+    body.writeVarInt(FormatLevel.V4);
+    WireFormat.of(BackupManifest.class).write(body, this, FormatLevel.V4);
     WireWriter file = new WireWriter();
     file.writeFixedInt(body.toBytes().computeChecksum());
     file.writeRaw(body.toBytes());

@@ -1,21 +1,16 @@
 package dev.gtflow.client.producer;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.StreamBatch;
-import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
-import java.util.ArrayList;
+import dev.gtflow.protocol.range.RangeMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /**
  * A producer for a task that has partitioned its batches itself. Each partition is claimed, sent to
@@ -29,6 +24,9 @@ public final class BatchForwarder {
 
     void onAcknowledged(TaskId task, long sequence);
 
+    /** Reports a later range map of the source's group. */
+    void onRangeMap(RangeMap rangeMap);
+
     /** Reports a permanent failure, which has ended the forwarder. */
     void onFailure(RequestException failure);
   }
@@ -38,12 +36,17 @@ public final class BatchForwarder {
   private final SenderGroup group;
   private final Cancellable subscription;
   private final Map<TaskId, PartitionSender> senders = new HashMap<>();
-  private final List<CompletableFuture<?>> calls = new ArrayList<>();
+  private long rangeMapVersion;
   private boolean isClosed;
 
   /** Creates a forwarder whose {@code epoch} is higher than that of every earlier instance. */
   public BatchForwarder(
-      RouteWatcher routes, String sourceName, String producerId, long epoch, Listener listener) {
+      RouteWatcher routes,
+      String sourceName,
+      int groupId,
+      String producerId,
+      long epoch,
+      Listener listener) {
     this.listener = listener;
     session = new ProducerSession(routes, sourceName, Optional.of(producerId), false, epoch);
     group =
@@ -51,10 +54,12 @@ public final class BatchForwarder {
             session,
             this::runGuarded,
             sender -> listener.onAcknowledged(sender.getTask(), sender.getAcknowledgedSequence()));
-    subscription = routes.addListener(() -> runGuarded(group::followRoutes));
+    Runnable routeListener = () -> runGuarded(() -> followRoutes(groupId));
+    subscription = routes.addListener(routeListener);
+    routes.getConnection().getLoop().execute(routeListener);
   }
 
-  /** Sends batches to partitions that are claimed. */
+  /** Sends batches to partitions that are claimed, and drops those for removed ones. */
   public void forwardBatches(Map<TaskId, List<StreamBatch>> batchesByTask, boolean isFlush) {
     runGuarded(
         () -> {
@@ -65,8 +70,12 @@ public final class BatchForwarder {
 
   /** Fences earlier instances at a partition, and reports its position. */
   public void claimPartition(TaskId task) {
-    awaitCall(
-        session.claimPartition(task),
+    if (isClosed) {
+      return;
+    }
+    group.claimPartition(
+        task,
+        ProducerRequest.Action.CLAIM,
         grant -> {
           PartitionSender sender =
               new PartitionSender(session, task, grant.grantId(), grant.position());
@@ -76,33 +85,37 @@ public final class BatchForwarder {
         });
   }
 
+  /** Ends the claim of a replaced task, and discards its batches. */
+  public void removePartition(TaskId task) {
+    group.removeSender(task);
+    Optional.ofNullable(senders.remove(task)).ifPresent(PartitionSender::removeBatches);
+  }
+
   public void close() {
     isClosed = true;
-    calls.forEach(call -> call.cancel(false));
     subscription.cancel();
     group.stopSenders();
   }
 
   private void addBatches(TaskId task, List<StreamBatch> batches, boolean isFlush) {
-    PartitionSender sender = requireNonNull(senders.get(task));
+    PartitionSender sender = senders.get(task);
+    if (sender == null) {
+      return;
+    }
     batches.forEach(sender::addBatch);
     if (isFlush) {
       sender.requestFlush(batches.get(batches.size() - 1).end().sequence());
     }
   }
 
-  private <T> void awaitCall(CompletableFuture<T> call, Consumer<T> consumer) {
-    calls.add(call);
-    Futures.onCompletion(
-        call,
-        (result, cause) ->
-            runGuarded(
-                () -> {
-                  if (cause != null) {
-                    throw RequestException.from(cause);
-                  }
-                  consumer.accept(result);
-                }));
+  private void followRoutes(int groupId) {
+    group.followRoutes();
+    if (session.routes.hasLayout(groupId)
+        && session.routes.getRangeMap(groupId).version() > rangeMapVersion) {
+      RangeMap rangeMap = session.routes.getRangeMap(groupId);
+      rangeMapVersion = rangeMap.version();
+      listener.onRangeMap(rangeMap);
+    }
   }
 
   private void runGuarded(Runnable step) {

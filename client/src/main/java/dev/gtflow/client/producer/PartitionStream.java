@@ -18,15 +18,23 @@ final class PartitionStream {
    */
   long prefixSequence;
 
+  /** Whether earlier instances are fenced: by a grant of this task, or by those of its parents. */
+  boolean isExclusive;
+
   /** Where the next batch starts. */
   private ProducerPosition end;
 
   PartitionStream(
-      ProducerSession session, TaskId task, HashRange range, ProducerRequest.Response state) {
+      ProducerSession session,
+      TaskId task,
+      HashRange range,
+      long grantId,
+      ProducerPosition stored) {
     this.task = task;
     this.range = range;
-    sender = new PartitionSender(session, task, state.grantId(), state.position());
-    end = state.position();
+    sender = new PartitionSender(session, task, grantId, stored);
+    end = stored;
+    isExclusive = sender.hasGrant();
   }
 
   long getEndSequence() {
@@ -42,5 +50,6 @@ final class PartitionStream {
   void acceptGrant(ProducerRequest.Response grant) {
     sender.acceptGrant(grant);
     end = grant.position();
+    isExclusive = true;
   }
 }

@@ -18,14 +18,17 @@ import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.range.HashRange;
+import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.protocol.wire.Bytes;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +56,8 @@ public abstract class PartitioningProducer {
   private Runnable capacityListener = () -> {};
   private JobEndpoints.@Nullable Endpoint source;
   private @Nullable RequestException failure;
+  private long rangeMapVersion;
+  private int handshakeCount;
 
   /** Null until the producer is open. */
   private @Nullable ProducerSequence sequence;
@@ -288,16 +293,69 @@ public abstract class PartitioningProducer {
           ProducerErrors.UNKNOWN_SOURCE,
           "source \"" + session.sourceName + "\" was removed and added again");
     }
-    if (source == null || !source.generations().equals(current.generations())) {
-      settings.startCheck().accept(routes);
-      source = current;
-      stopSenders();
-      Futures.onCompletion(
-          session.claimPartitions(current, this::checkRegistration),
-          (states, cause) ->
-              loop.execute(() -> runGuarded(() -> finishHandshake(current, states, cause))));
+    int groupId = current.getCurrentGeneration().groupId();
+    RangeMap rangeMap = routes.getRangeMap(groupId);
+    boolean hasNewRanges = rangeMap.version() != rangeMapVersion;
+    rangeMapVersion = rangeMap.version();
+    if (source == null
+        || !source.generations().equals(current.generations())
+        || (hasNewRanges && senders == null)) {
+      startHandshake(current);
     } else if (senders != null) {
+      if (hasNewRanges) {
+        replaceRanges(senders, groupId, rangeMap);
+      }
       senders.followRoutes();
+    }
+  }
+
+  private void startHandshake(JobEndpoints.Endpoint current) {
+    settings.startCheck().accept(routes);
+    source = current;
+    stopSenders();
+    if (sequence == null) {
+      // A replaced task's answer to a probe may lack the epoch of this instance's predecessor.
+      session.resetEpoch();
+    }
+    int handshakeNumber = ++handshakeCount;
+    Futures.onCompletion(
+        session.claimPartitions(current, this::checkRegistration),
+        (states, cause) ->
+            loop.execute(
+                () -> {
+                  if (handshakeNumber == handshakeCount) {
+                    runGuarded(() -> finishHandshake(current, states, cause));
+                  }
+                }));
+  }
+
+  private void replaceRanges(SenderGroup group, int groupId, RangeMap rangeMap) {
+    Set<PartitionStream> replaced = new LinkedHashSet<>(getStreams());
+    getSequence().replaceRanges(groupId, rangeMap);
+    for (PartitionStream stream : getStreams()) {
+      if (!replaced.remove(stream)) {
+        addStream(group, stream);
+      }
+    }
+    replaced.forEach(stream -> group.removeSender(stream.task));
+  }
+
+  private void addStream(SenderGroup group, PartitionStream stream) {
+    group.addSender(stream.sender);
+    if (!stream.sender.hasGrant()) {
+      group.claimPartition(
+          stream.task,
+          stream.isExclusive && settings.producerId().isEmpty()
+              ? ProducerRequest.Action.RECLAIM
+              : ProducerRequest.Action.CLAIM,
+          grant -> {
+            getSequence().acceptGrant(stream.task, grant);
+            if (getOverlapCount() > 0) {
+              group.holdBatches();
+            } else if (!flushes.isEmpty()) {
+              stream.sender.requestFlush(stream.getEndSequence());
+            }
+          });
     }
   }
 
@@ -305,7 +363,7 @@ public abstract class PartitioningProducer {
   private void checkRegistration(Map<TaskId, ProducerRequest.Response> probes) {
     if (sequence != null
         && settings.producerId().isEmpty()
-        && getStreams().stream().allMatch(stream -> stream.sender.hasGrant())
+        && getStreams().stream().allMatch(stream -> stream.isExclusive)
         && probes.values().stream().anyMatch(probe -> probe.producerEpoch() == 0)) {
       throw ProducerErrors.createFencedError(session.producerId);
     }
@@ -316,16 +374,14 @@ public abstract class PartitioningProducer {
       JobEndpoints.Endpoint claimed,
       Map<TaskId, ProducerRequest.Response> states,
       @Nullable Throwable cause) {
-    if (!claimed.equals(source)) {
-      return;
-    }
+
     if (cause != null) {
       throw RequestException.from(cause);
     }
     if (sequence == null) {
       sequence = new ProducerSequence(session, settings, claimed, states);
     } else {
-      sequence.replaceRanges(claimed, states);
+      sequence.replaceGeneration(claimed, states);
     }
     SenderGroup group =
         new SenderGroup(
@@ -335,19 +391,7 @@ public abstract class PartitioningProducer {
               reportAcknowledgments();
               capacityListener.run();
             });
-    for (PartitionStream stream : getStreams()) {
-      group.addSender(stream.sender);
-      if (!stream.sender.hasGrant()) {
-        group.claimPartition(
-            stream.sender,
-            grant -> {
-              getSequence().acceptGrant(stream.task, grant);
-              if (getOverlapCount() > 0) {
-                group.holdBatches();
-              }
-            });
-      }
-    }
+    getStreams().forEach(stream -> addStream(group, stream));
     senders = group;
     sendAllBatches();
     reportAcknowledgments();

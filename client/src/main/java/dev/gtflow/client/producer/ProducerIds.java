@@ -89,8 +89,8 @@ public record ProducerIds(RouteWatcher routes, JobEndpoints.Endpoint source) {
   }
 
   /**
-   * Runs {@code action}, and again whenever the source gets a new generation before it has ended,
-   * since replaced tasks refuse changes for good. Cancelling the result cancels the action.
+   * Runs {@code action}, and again whenever the source gets other tasks before it has ended, since
+   * replaced tasks refuse changes for good. Cancelling the result cancels the action.
    */
   public <T> CompletableFuture<T> repeatAfterRepartition(
       Function<ProducerIds, CompletableFuture<T>> action) {
@@ -102,7 +102,9 @@ public record ProducerIds(RouteWatcher routes, JobEndpoints.Endpoint source) {
   private <T> void startAttempt(
       Function<ProducerIds, CompletableFuture<T>> action, CompletableFuture<T> result) {
     CompletableFuture<T> attempt = action.apply(this);
-    CompletableFuture<?> replacement = routes.whenSatisfied(this::isGenerationReplaced);
+    long mapVersion = getRangeMapVersion();
+    CompletableFuture<?> replacement =
+        routes.whenSatisfied(() -> isGenerationReplaced() || getRangeMapVersion() != mapVersion);
     Futures.onCompletion(
         CompletableFuture.anyOf(attempt, replacement, result),
         (unused, cause) -> {
@@ -117,6 +119,10 @@ public record ProducerIds(RouteWatcher routes, JobEndpoints.Endpoint source) {
             new ProducerIds(routes, routes.getSource(source.name())).startAttempt(action, result);
           }
         });
+  }
+
+  private long getRangeMapVersion() {
+    return routes.getRangeMap(source.getCurrentGeneration().groupId()).version();
   }
 
   private boolean isGenerationReplaced() {
@@ -144,14 +150,20 @@ public record ProducerIds(RouteWatcher routes, JobEndpoints.Endpoint source) {
   /** See {@link BookmarkRequest}. */
   public CompletableFuture<Optional<String>> exchangeBookmark(
       String producerId, Optional<String> bookmark) {
-    TaskId task = new TaskId(routes.getJobId(), source.generations().get(0).groupId(), 0);
-    return TaskCall.start(
-            routes,
-            task,
-            new BookmarkRequest(getPartition(task), producerId, bookmark),
-            BookmarkRequest.Response.class,
-            0)
+    return repeatAfterRepartition(ids -> ids.callBookmarkTask(producerId, bookmark))
         .thenApply(BookmarkRequest.Response::bookmark);
+  }
+
+  /** The bookmarks are at hash 0 of the oldest generation that has producers' positions. */
+  private CompletableFuture<BookmarkRequest.Response> callBookmarkTask(
+      String producerId, Optional<String> bookmark) {
+    TaskId task = routes.listTasks(routes.listProducerGenerations(source).get(0).groupId()).get(0);
+    return TaskCall.start(
+        routes,
+        task,
+        new BookmarkRequest(getPartition(task), producerId, bookmark),
+        BookmarkRequest.Response.class,
+        0);
   }
 
   /** Returns what the partitions of format level 3 or lower have stored of {@code producerId}. */

@@ -40,6 +40,9 @@ final class ProducerSequence {
   /** See {@link StreamCoverage#sequences}. It lacks the streams' own, which change more often. */
   private final RangeTable<Long> acknowledgedSequences = new RangeTable<>(0L);
 
+  /** What replaced tasks have acknowledged, also beyond the prefix. Their children must have it. */
+  private final RangeTable<Long> replacedSequences = new RangeTable<>(0L);
+
   /**
    * Bounds the new records that are held during an overlap. The earlier instance had them in its
    * buffer too, so the same input needs no more than that, and a margin for other batch sizes.
@@ -52,7 +55,9 @@ final class ProducerSequence {
   private StreamPosition acknowledged;
   private long appendedCount;
   private long spanBytes;
-  private int ungrantedCount;
+
+  /** Whether all streams are. */
+  private boolean isExclusive;
 
   /** Whether the last append ended before the stored records did. */
   private boolean isSpanOpen;
@@ -82,7 +87,7 @@ final class ProducerSequence {
     stored = new StoredRanges(session.routes, states);
     counted = createCountedOverlap();
     verifier = new StreamVerifier(session, acknowledged, counted);
-    splitter = createStreams(source, states);
+    createStreams(source, states);
   }
 
   long getAppendedCount() {
@@ -151,22 +156,53 @@ final class ProducerSequence {
     return overlap;
   }
 
-  /** Moves the records that the old ranges did not store to those that have replaced them. */
-  void replaceRanges(JobEndpoints.Endpoint source, Map<TaskId, ProducerRequest.Response> states) {
+  /** Moves the records that an old generation did not store to the one that has replaced it. */
+  void replaceGeneration(
+      JobEndpoints.Endpoint source, Map<TaskId, ProducerRequest.Response> states) {
     stored = new StoredRanges(session.routes, states);
-    getStreams()
-        .forEach(stream -> requireStored(stream.range, stream.sender.getAcknowledgedSequence()));
-    UnacknowledgedRecords unacknowledged = removeRecords(getStreams());
-    splitter = createStreams(source, states);
+    UnacknowledgedRecords unacknowledged = removeStreams(getStreams());
+    createStreams(source, states);
     rerouteRecords(unacknowledged);
   }
 
-  /** Takes the grant of a task that was suspended. An earlier instance may have used it since. */
+  /**
+   * Follows any number of splits and merges. The records of replaced tasks wait in streams without
+   * grants, and all other streams continue.
+   */
+  void replaceRanges(int groupId, RangeMap rangeMap) {
+    Map<TaskId, PartitionStream> replaced = streams;
+    streams = new LinkedHashMap<>();
+    for (RangeMap.Entry entry : rangeMap.entries()) {
+      TaskId task = new TaskId(session.routes.getJobId(), groupId, entry.partition());
+      PartitionStream stream = replaced.get(task);
+      if (stream == null) {
+        stream =
+            new PartitionStream(
+                session, task, entry.range(), ProducerRequest.NO_GRANT, ProducerPosition.START);
+        stream.isExclusive =
+            replaced.values().stream()
+                .allMatch(parent -> parent.isExclusive || !parent.range.overlaps(entry.range()));
+      }
+      streams.put(task, stream);
+    }
+    replaced.keySet().removeAll(streams.keySet());
+    UnacknowledgedRecords unacknowledged = removeStreams(replaced.values());
+    splitter = new BatchSplitter(rangeMap, getStreams());
+    updateExclusiveness();
+    rerouteRecords(unacknowledged);
+  }
+
+  /**
+   * Takes the grant of a new task, or of a suspended one that an earlier instance may have used.
+   */
   void acceptGrant(TaskId task, ProducerRequest.Response grant) {
     PartitionStream stream = requireNonNull(streams.get(task));
     UnacknowledgedRecords unacknowledged = removeRecords(List.of(stream));
     stream.acceptGrant(grant);
-    ungrantedCount--;
+    updateExclusiveness();
+    StoredRanges granted = new StoredRanges();
+    granted.addResponse(stream.range, grant);
+    requireAcknowledgedRecords(granted, stream.range);
     stored.addResponse(stream.range, grant);
     expectStoredPrefixes(stream.range);
     rerouteRecords(unacknowledged);
@@ -181,7 +217,7 @@ final class ProducerSequence {
     Span span = spans.getLast();
     appendedCount = records.getSequence(records.getRecordCount() - 1) + 1;
     RecordBuffer remaining =
-        settings.hasOwnSequences() ? records : verifier.addRecords(records, ungrantedCount > 0);
+        settings.hasOwnSequences() ? records : verifier.addRecords(records, !isExclusive);
     span.end =
         settings.hasOwnSequences()
             ? new StreamPosition(appendedCount, ownChecksum)
@@ -233,23 +269,26 @@ final class ProducerSequence {
     return positions;
   }
 
-  private BatchSplitter createStreams(
+  private void createStreams(
       JobEndpoints.Endpoint source, Map<TaskId, ProducerRequest.Response> states) {
-    // A range that has lost acknowledged records would take the next batch for complete.
-    listAcknowledgedSequences().forEach(each -> requireStored(each.range(), each.sequence()));
+    requireAcknowledgedRecords(stored, HashRange.FULL);
     expectStoredPrefixes(HashRange.FULL);
     int groupId = source.getCurrentGeneration().groupId();
     RangeMap rangeMap = session.routes.getRangeMap(groupId);
     streams = new LinkedHashMap<>();
     for (RangeMap.Entry entry : rangeMap.entries()) {
       TaskId task = new TaskId(session.routes.getJobId(), groupId, entry.partition());
+      ProducerRequest.Response state = requireNonNull(states.get(task));
       streams.put(
           task,
-          new PartitionStream(session, task, entry.range(), requireNonNull(states.get(task))));
+          new PartitionStream(session, task, entry.range(), state.grantId(), state.position()));
     }
-    ungrantedCount =
-        (int) getStreams().stream().filter(stream -> !stream.sender.hasGrant()).count();
-    return new BatchSplitter(rangeMap, getStreams());
+    updateExclusiveness();
+    splitter = new BatchSplitter(rangeMap, getStreams());
+  }
+
+  private void updateExclusiveness() {
+    isExclusive = getStreams().stream().allMatch(stream -> stream.isExclusive);
   }
 
   private void expectStoredPrefixes(HashRange range) {
@@ -260,11 +299,27 @@ final class ProducerSequence {
     }
   }
 
-  private void requireStored(HashRange range, long sequence) {
-    long storedSequence = stored.getLowestSequence(range);
-    if (storedSequence < sequence) {
-      throw session.createPositionError("hash range " + range, storedSequence, sequence);
+  /** A range that has lost acknowledged records would take the next batch for complete. */
+  private void requireAcknowledgedRecords(StoredRanges positions, HashRange range) {
+    for (RangeTable<Long> table : List.of(acknowledgedSequences, replacedSequences)) {
+      for (RangeTable.Piece<Long> piece : table.listPieces(range)) {
+        long storedSequence = positions.getLowestSequence(piece.range());
+        if (storedSequence < piece.value()) {
+          throw session.createPositionError(
+              "hash range " + piece.range(), storedSequence, piece.value());
+        }
+      }
     }
+  }
+
+  /** Keeps what the replaced streams have acknowledged, and returns their other records. */
+  private UnacknowledgedRecords removeStreams(Collection<PartitionStream> removed) {
+    for (PartitionStream stream : removed) {
+      raiseAcknowledgedSequence(stream.range, stream.prefixSequence);
+      replacedSequences.updateValues(
+          stream.range, known -> Math.max(known, stream.sender.getAcknowledgedSequence()));
+    }
+    return removeRecords(removed);
   }
 
   private UnacknowledgedRecords removeRecords(Collection<PartitionStream> removed) {

@@ -44,6 +44,8 @@ final class ProducerSession {
    */
   private long epoch;
 
+  private final long initialEpoch;
+
   private CompletableFuture<?> pendingCalls = CompletableFuture.completedFuture(null);
 
   /** When the buffer became full, unless it has capacity. */
@@ -61,6 +63,7 @@ final class ProducerSession {
     this.routes = routes;
     this.sourceName = sourceName;
     this.epoch = epoch;
+    initialEpoch = epoch;
     connection = routes.getConnection();
     instanceId = connection.getRandom().nextLong();
     this.isCompressed = isCompressed;
@@ -128,9 +131,14 @@ final class ProducerSession {
   }
 
   /** Claims one partition, however long it stays suspended or stopped. */
-  CompletableFuture<ProducerRequest.Response> claimPartition(TaskId task) {
+  CompletableFuture<ProducerRequest.Response> claimPartition(TaskId task, Action action) {
     return TaskCall.start(
-        routes, task, createRequest(task, Action.CLAIM), ProducerRequest.Response.class, 0);
+        routes, task, createRequest(task, action), ProducerRequest.Response.class, 0);
+  }
+
+  /** Lets the next handshake select another epoch. This instance must not have sent a record. */
+  void resetEpoch() {
+    epoch = initialEpoch;
   }
 
   /** With many partitions, or before its first status, a task's own count is too low. */

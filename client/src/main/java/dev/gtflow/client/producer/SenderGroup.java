@@ -1,5 +1,6 @@
 package dev.gtflow.client.producer;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.gtflow.protocol.cluster.TaskId;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -32,6 +34,7 @@ final class SenderGroup {
   private final Executor guard;
   private final Consumer<PartitionSender> progressListener;
   private final Map<TaskId, PartitionSender> senders = new LinkedHashMap<>();
+  private final Map<TaskId, CompletableFuture<?>> claims = new LinkedHashMap<>();
   private final List<Cancellable> subscriptions = new ArrayList<>();
   private Cancellable keepAliveTimer = Cancellable.NONE;
   private boolean isTickScheduled;
@@ -68,10 +71,19 @@ final class SenderGroup {
     senders.put(sender.getTask(), sender);
   }
 
-  /** Claims the task of a sender without a grant, which {@code grantConsumer} must pass to it. */
-  void claimPartition(PartitionSender sender, Consumer<ProducerRequest.Response> grantConsumer) {
-    CompletableFuture<ProducerRequest.Response> claim = session.claimPartition(sender.getTask());
-    subscriptions.add(() -> claim.cancel(false));
+  /** Ends the activity of a replaced task's sender, which keeps its batches. */
+  void removeSender(TaskId task) {
+    Optional.ofNullable(senders.remove(task)).ifPresent(PartitionSender::cancelBackoff);
+    Optional.ofNullable(claims.remove(task)).ifPresent(claim -> claim.cancel(false));
+  }
+
+  /** Claims a task. {@code grantConsumer} must pass the grant to its sender, or add one. */
+  void claimPartition(
+      TaskId task,
+      ProducerRequest.Action action,
+      Consumer<ProducerRequest.Response> grantConsumer) {
+    CompletableFuture<ProducerRequest.Response> claim = session.claimPartition(task, action);
+    claims.put(task, claim);
     Futures.onCompletion(
         claim,
         (grant, cause) ->
@@ -79,14 +91,14 @@ final class SenderGroup {
                 () ->
                     guard.execute(
                         () -> {
-                          if (senders.isEmpty()) {
+                          if (!claims.remove(task, claim)) {
                             return;
                           }
                           if (cause != null) {
                             throw RequestException.from(cause);
                           }
                           grantConsumer.accept(grant);
-                          continueSending(sender);
+                          continueSending(requireNonNull(senders.get(task)));
                         })));
   }
 
@@ -101,7 +113,7 @@ final class SenderGroup {
     isSending = false;
   }
 
-  /** Moves to the tasks' new owners. The source must still have the same generation. */
+  /** Moves to the tasks' new owners. */
   void followRoutes() {
     senders.values().forEach(PartitionSender::followRoutes);
 
@@ -116,6 +128,8 @@ final class SenderGroup {
     keepAliveTimer.cancel();
     senders.values().forEach(PartitionSender::cancelBackoff);
     senders.clear();
+    claims.values().forEach(claim -> claim.cancel(false));
+    claims.clear();
   }
 
   private void handleStatus(ProduceStatus status) {

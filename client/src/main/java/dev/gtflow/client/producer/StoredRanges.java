@@ -19,6 +19,8 @@ final class StoredRanges {
   private final Set<InheritedPositions.Counted> counted = new LinkedHashSet<>();
   private ProducerPosition latest = ProducerPosition.START;
 
+  StoredRanges() {}
+
   StoredRanges(RouteWatcher routes, Map<TaskId, ProducerRequest.Response> responses) {
     responses.forEach(
         (task, response) ->

@@ -13,6 +13,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.range.RangeLayout;
 import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.protocol.read.ReadRequest;
@@ -25,8 +26,10 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -75,9 +78,9 @@ public final class RouteWatcher {
   private boolean isStopped;
   private Set<Peer> ownerNodes = Set.of();
   private RouteVersion version = RouteVersion.NONE;
-  private Map<TaskId, JobRoutes.Owner> owners = Map.of();
+  private JobRoutes table = JobRoutes.EMPTY;
   private Map<Integer, Integer> taskCounts = Map.of();
-  private Map<Integer, RangeLayout> layouts = Map.of();
+
   private @Nullable ProxySelector proxySelector;
   private @Nullable JobEndpoints endpoints;
   private @Nullable RequestException failure;
@@ -203,11 +206,7 @@ public final class RouteWatcher {
 
   /** Returns the generations of {@code source} whose tasks have its producers' positions. */
   public List<JobEndpoints.Generation> listProducerGenerations(JobEndpoints.Endpoint source) {
-    int firstGroupId =
-        Math.min(getEndpoints().firstProducerGroupId(), source.getCurrentGeneration().groupId());
-    return source.generations().stream()
-        .filter(generation -> generation.groupId() >= firstGroupId)
-        .toList();
+    return getEndpoints().listProducerGenerations(source);
   }
 
   /** Returns the jobs from whose backups the resolved job descends, oldest first. */
@@ -223,9 +222,9 @@ public final class RouteWatcher {
         .findFirst();
   }
 
-  /** Returns the tasks of a group, by partition. */
+  /** See {@link JobRoutes#listTasks}. */
   public List<TaskId> listTasks(int groupId) {
-    return owners.keySet().stream().filter(task -> task.groupId() == groupId).sorted().toList();
+    return table.listTasks(groupId);
   }
 
   /** Returns the hash ranges of one generation of a source or sink. */
@@ -233,16 +232,41 @@ public final class RouteWatcher {
     return getLayout(groupId).map();
   }
 
+  /** Returns the tasks of a sink's generation that may have records, parents before children. */
+  public NavigableMap<TaskId, HashRange> collectReadableRanges(int groupId) {
+    NavigableMap<TaskId, HashRange> ranges = new TreeMap<>();
+    getLayout(groupId)
+        .collectReadableRanges()
+        .forEach(
+            (partition, range) -> ranges.put(new TaskId(getJobId(), groupId, partition), range));
+    return ranges;
+  }
+
+  /** Returns whether the task has finished, and its logs are deleted. */
+  public boolean isDeleted(TaskId task) {
+    return hasLayout(task.groupId()) && getLayout(task.groupId()).isDeleted(task.partition());
+  }
+
+  /** Returns whether the group is a generation of a source or sink in the present routes. */
+  public boolean hasLayout(int groupId) {
+    return table.layouts().containsKey(groupId);
+  }
+
   public RangeLayout getLayout(int groupId) {
-    return requireNonNull(layouts.get(groupId), "the routes have no layout of this groupId");
+    return requireNonNull(
+        table.layouts().get(groupId), "the routes have no layout of this groupId");
   }
 
+  /** Returns the size of {@link #listTasks}. */
   public int countTasks(int groupId) {
-    return taskCounts.getOrDefault(groupId, 0);
+    return hasLayout(groupId)
+        ? getRangeMap(groupId).entries().size()
+        : taskCounts.getOrDefault(groupId, 0);
   }
 
+  /** See {@link JobRoutes#findOwner}. */
   public JobRoutes.@Nullable Owner findOwner(TaskId task) {
-    return owners.get(task);
+    return table.findOwner(task);
   }
 
   /** Limits this client's requests to one server, because it is one of {@code producerCount}. */
@@ -513,12 +537,12 @@ public final class RouteWatcher {
       return;
     }
     version = routes.version();
-    owners = routes.owners();
-    layouts = routes.layouts();
+    table = routes;
     taskCounts =
-        owners.keySet().stream()
+        table.owners().keySet().stream()
             .collect(Collectors.toMap(TaskId::groupId, task -> 1, Integer::sum));
-    ownerNodes = owners.values().stream().map(JobRoutes.Owner::address).collect(Collectors.toSet());
+    ownerNodes =
+        table.owners().values().stream().map(JobRoutes.Owner::address).collect(Collectors.toSet());
     endpoints = WireFormat.of(JobEndpoints.class).decode(routes.endpoints());
     refusingServers.clear();
     notifyListeners();

@@ -16,11 +16,14 @@ import dev.gtflow.protocol.route.JobRoutes;
 import dev.gtflow.protocol.route.TaskResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,11 +81,40 @@ public final class TaskCall<R extends Record & TaskResponse> {
       List<TaskId> tasks,
       Function<TaskId, Message> requestFactory,
       Class<R> responseType) {
+    return startAll(routes, tasks, requestFactory, responseType, task -> false);
+  }
+
+  /** Like {@link #startAll}, but omits the ranges whose logs are deleted, also meanwhile. */
+  public static <R extends Record & TaskResponse> CompletableFuture<Map<TaskId, R>> startAllStored(
+      RouteWatcher routes,
+      List<TaskId> tasks,
+      Function<TaskId, Message> requestFactory,
+      Class<R> responseType) {
+    return startAll(routes, tasks, requestFactory, responseType, routes::isDeleted);
+  }
+
+  private static <R extends Record & TaskResponse> CompletableFuture<Map<TaskId, R>> startAll(
+      RouteWatcher routes,
+      List<TaskId> tasks,
+      Function<TaskId, Message> requestFactory,
+      Class<R> responseType,
+      Predicate<TaskId> isOmitted) {
     CompletableFuture<Map<TaskId, R>> result = new CompletableFuture<>();
     Map<TaskId, R> responses = new TreeMap<>();
-    if (tasks.isEmpty()) {
-      result.complete(responses);
-    }
+    Set<TaskId> pendingTasks = new HashSet<>(tasks);
+    Runnable completeIfAnswered =
+        () -> {
+          if (pendingTasks.isEmpty()) {
+            result.complete(responses);
+          }
+        };
+    Runnable omitTasks =
+        () -> {
+          pendingTasks.removeIf(isOmitted);
+          completeIfAnswered.run();
+        };
+    Cancellable subscription = routes.addListener(omitTasks);
+    omitTasks.run();
     List<CompletableFuture<R>> calls = new ArrayList<>();
     for (TaskId task : tasks) {
       CompletableFuture<R> call = start(routes, task, requestFactory.apply(task), responseType, 0);
@@ -99,12 +131,16 @@ public final class TaskCall<R extends Record & TaskResponse> {
               return;
             }
             responses.put(task, response);
-            if (responses.size() == tasks.size()) {
-              result.complete(responses);
-            }
+            pendingTasks.remove(task);
+            completeIfAnswered.run();
           });
     }
-    Futures.onCompletion(result, (unused, failure) -> calls.forEach(call -> call.cancel(false)));
+    Futures.onCompletion(
+        result,
+        (unused, failure) -> {
+          subscription.cancel();
+          calls.forEach(call -> call.cancel(false));
+        });
     return result;
   }
 

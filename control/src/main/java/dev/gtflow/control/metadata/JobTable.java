@@ -125,7 +125,7 @@ public final class JobTable {
             .map(
                 range ->
                     new TaskAssignment(
-                        task, owner.nodeId(), owner.startId(), range.lastEpoch() + owner.epoch()));
+                        task, owner.nodeId(), owner.startId(), range.computeEpoch(owner.epoch())));
   }
 
   /** Counts the tasks assigned to any run of the node. */

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
  * Changes jobs. Main loop only. Each call retries until its outcome is known, and completes once
  * the local {@link ClusterView} shows it.
  */
-public interface JobCatalog {
+public interface JobCatalog extends RangeCatalog {
   /** Error code: the name is in use, the job is missing, or its version is not the expected one. */
   String JOB_CONFLICT = "job_conflict";
 
@@ -43,12 +43,6 @@ public interface JobCatalog {
    * expectedEpochSum}.
    */
   CompletableFuture<JobInfo> updateUnmovedJob(JobInfo job, long expectedEpochSum);
-
-  /**
-   * Changes the layout of a group. New tasks are assigned. Neither the job's version nor any epoch
-   * changes.
-   */
-  CompletableFuture<Void> changeRanges(long jobId, int groupId, RangeStep step);
 
   /** Deletes the job and its logs, if it exists. */
   CompletableFuture<Void> deleteJob(long jobId);

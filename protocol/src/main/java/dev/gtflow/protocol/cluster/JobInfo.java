@@ -7,6 +7,7 @@ import dev.gtflow.protocol.wire.Bytes;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * A deployed job.
@@ -24,6 +25,11 @@ public record JobInfo(
   /** Returns the finished tasks whose logs {@link #getSealedLogTask} owns. */
   public List<TaskId> listSealedTasks() {
     return groups.stream().flatMap(group -> group.listSealedTasks(id).stream()).toList();
+  }
+
+  /** Returns the tasks that may have logs, running or finished. */
+  public List<TaskId> listTasksWithLogs() {
+    return Stream.concat(listTasks().stream(), listSealedTasks().stream()).toList();
   }
 
   public TaskId getSealedLogTask() {

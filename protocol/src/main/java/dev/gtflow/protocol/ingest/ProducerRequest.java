@@ -51,7 +51,9 @@ public record ProducerRequest(
     /** Gives up the grant, so that the entry can be archived early. Not awaited. */
     CLOSE,
     /** Deletes the entry of a generated id, which nobody will use again. Not awaited. */
-    RELEASE
+    RELEASE,
+    /** Like CLAIM, but refused if the task has deleted the id, and so lost its position. */
+    RECLAIM
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -58,6 +59,13 @@ public final class RangeTable<V> {
     }
     pieces.add(new Piece<>(new HashRange(start, range.end()), value));
     return pieces;
+  }
+
+  /** Returns whether {@code condition} holds for the value of any hash in {@code range}. */
+  public boolean hasValue(HashRange range, Predicate<V> condition) {
+    return condition.test(findValue(range.start()))
+        || valuesByStart.subMap(range.start(), false, range.end(), false).values().stream()
+            .anyMatch(condition);
   }
 
   public V getValue(int routingHash) {

@@ -48,9 +48,14 @@ public record ReadRequest(
    * The records from the requested offset, and the partition's committed end.
    *
    * @param history covers the chunks, and the record before them
+   * @param isFinal whether a split or merge has ended the partition at {@code endOffset}
    */
   public record Response(
-      long taskEpoch, List<EncodedChunk> chunks, long endOffset, List<HistoryRun> history)
+      long taskEpoch,
+      List<EncodedChunk> chunks,
+      long endOffset,
+      List<HistoryRun> history,
+      boolean isFinal)
       implements TaskResponse {}
 
   /** Returns a request that checks a position and confirms the end, and fetches no record. */

@@ -10,6 +10,9 @@ import java.util.Optional;
 @MessageType(id = 421)
 public record TrimRequest(TaskId task, String sinkName, long offset, Optional<Integer> historyId)
     implements Message {
+  /** The offset that stands for the end of a partition that a split or merge has ended. */
+  public static final long FINAL_END = Long.MAX_VALUE;
+
   /** Error code: the partition's log does not accept the trim. */
   public static final String NOT_DURABLE = "trim_not_durable";
 

@@ -1,16 +1,19 @@
 package dev.gtflow.protocol.route;
 
+import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.range.RangeLayout;
+import dev.gtflow.protocol.range.SealedRange;
 import dev.gtflow.protocol.wire.Bytes;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a producer or reader needs to know about a job.
  *
  * @param endpoints the encoded description of its sources and sinks
- * @param owners of the tasks, and of the logs of finished tasks
  * @param layouts by group id, for the groups of those
  */
 public record JobRoutes(
@@ -18,6 +21,33 @@ public record JobRoutes(
     Bytes endpoints,
     Map<TaskId, Owner> owners,
     Map<Integer, RangeLayout> layouts) {
+  public static final JobRoutes EMPTY =
+      new JobRoutes(RouteVersion.NONE, Bytes.EMPTY, Map.of(), Map.of());
+
   /** The node that runs one epoch of a task. */
   public record Owner(Peer address, long epoch) {}
+
+  /** Returns the tasks of a group's range map in hash order, or the relays by partition. */
+  public List<TaskId> listTasks(int groupId) {
+    RangeLayout layout = layouts.get(groupId);
+    return layout == null
+        ? owners.keySet().stream().filter(task -> task.groupId() == groupId).sorted().toList()
+        : layout.map().entries().stream()
+            .map(entry -> new TaskId(version.jobId(), groupId, entry.partition()))
+            .toList();
+  }
+
+  /** Returns the owner of a task, or that of a finished task's logs. */
+  public @Nullable Owner findOwner(TaskId task) {
+    Owner owner = owners.get(task);
+    RangeLayout layout = owner == null ? layouts.get(task.groupId()) : null;
+    if (layout == null) {
+      return owner;
+    }
+    SealedRange range = layout.sealedRanges().get(task.partition());
+    Owner logOwner = owners.get(new TaskId(task.jobId(), TaskGroup.SEALED_LOGS.id(), 0));
+    return range == null || logOwner == null
+        ? null
+        : new Owner(logOwner.address, range.computeEpoch(logOwner.epoch));
+  }
 }

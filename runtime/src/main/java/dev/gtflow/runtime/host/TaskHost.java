@@ -80,7 +80,7 @@ public final class TaskHost {
     frameDispatcher.start();
     flusher.start();
     WatermarkService.serveRequests(services, tasks);
-    RetiredRunTrimmer.serveRequests(services, tasks);
+    SharedRunTrimmer.serveRequests(services, tasks);
     new WaitingInputForwarder(services, tasks).start();
     StateTransfer.serveReads(services, tasks);
     RangeChangeService.serveRequests(services, tasks);
@@ -220,9 +220,8 @@ public final class TaskHost {
     JobInfo job = services.cluster().findJob(task.jobId()).orElseThrow();
     TaskGroup group =
         job.groups().stream().filter(each -> each.id() == task.groupId()).findFirst().orElseThrow();
-    if (group.kind() == TaskGroup.Kind.ARTIFACT
-        || group.kind() == TaskGroup.Kind.SEALED_LOGS
-        || job.state() == JobState.DEPLOYING) {
+    if (group.kind() == TaskGroup.Kind.ARTIFACT || job.state() == JobState.DEPLOYING) {
+
       return Optional.empty();
     }
     return Optional.of(TaskSpec.create(task, epoch, job, group, settings));

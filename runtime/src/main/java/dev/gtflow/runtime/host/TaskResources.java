@@ -41,6 +41,7 @@ final class TaskResources implements HostPort {
   private final ReplayLimiter replayLimiter;
   private final TaskGauges gauges;
   private final TaskGauges chainGauges;
+  private final SharedRunTrimmer trimmer;
   private final AbortedCallReporter abortedCalls;
   private final Consumer<String> onOwnershipLost;
   private final List<LogId> logIds = new ArrayList<>();
@@ -78,6 +79,7 @@ final class TaskResources implements HostPort {
     this.follower = follower;
     this.onOwnershipLost = onOwnershipLost;
     mainLoop = services.getMainLoop();
+    trimmer = new SharedRunTrimmer(services, spec.id().jobId());
     gauges = new TaskGauges(services.metrics(), spec);
     chainGauges = new TaskGauges(services.metrics(), spec);
     milestones = new Milestones(mainLoop, spec.id());
@@ -97,6 +99,7 @@ final class TaskResources implements HostPort {
     isClosed = true;
     replayPermit.cancel();
     stopExpectingInput();
+    trimmer.close();
     openLogs.forEach(Log::close);
     parentLogs.clear();
     gauges.removeGauges();
@@ -144,7 +147,7 @@ final class TaskResources implements HostPort {
    * keeps its runs only while its successors share them.
    */
   private void openStateLogs() {
-    RetiredRunTrimmer trimmer = new RetiredRunTrimmer(spec, services, () -> isClosed);
+
     for (int level = 0; level < RunLocation.Logged.LEVEL_COUNT && !isClosed; level++) {
       LogId id = RunLocation.Logged.createLogId(spec.id(), level);
       if (services.logService().exists(id)) {

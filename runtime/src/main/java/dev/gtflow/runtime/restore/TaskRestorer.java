@@ -79,7 +79,7 @@ public final class TaskRestorer {
           && JobDefinitions.decodeDefinition(spec.job()).isRemovedEndpoint(parts.get(1), -1)) {
         return true;
       }
-      if (parts.size() == 2 && parts.get(0).equals("source") && spec.hasPassedOnState()) {
+      if (parts.get(0).equals("source") && spec.hasPassedOnState()) {
         return true;
       }
     }

@@ -225,8 +225,7 @@ public final class RouteService {
   private JobRoutes createRoutes(JobInfo job) {
     Map<TaskId, JobRoutes.Owner> owners = new LinkedHashMap<>();
     long epochSum = 0;
-    for (TaskId task :
-        Stream.concat(job.listTasks().stream(), job.listSealedTasks().stream()).toList()) {
+    for (TaskId task : job.listTasks()) {
       long epoch = cluster.findAssignment(task).map(TaskAssignment::epoch).orElse(0L);
       epochSum += epoch;
       // Clients partition by this table, so it lists every task. This node refuses for a missing

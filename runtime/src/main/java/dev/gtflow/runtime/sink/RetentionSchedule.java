@@ -122,7 +122,8 @@ final class RetentionSchedule {
     }
     for (TaskAssignment assignment : services.cluster().getLocalAssignments()) {
       TaskId task = assignment.task();
-      if (task.jobId() == job.id() && sink.hasGroup(task.groupId())) {
+      if (task.jobId() == job.id()
+          && (sink.hasGroup(task.groupId()) || task.equals(job.getSealedLogTask()))) {
         trimmer.applyRetention(task, sink.name(), getCutoffMillis(job.id(), sink.name()));
       }
     }

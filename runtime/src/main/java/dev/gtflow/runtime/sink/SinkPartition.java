@@ -271,6 +271,12 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
                     : chunks);
   }
 
+  /** Turns the records of a partition that has ended into blocks, if there are enough. */
+  void rollRecords(int minBlockBytes) {
+    rollSealedChunks(minBlockBytes);
+    writer.sendBlocks();
+  }
+
   /** Deletes the committed blocks before the first one that {@code isNeeded} accepts. */
   CompletableFuture<Void> trimBlocks(Predicate<Block.Header> isNeeded) {
     long limitOffset = committedRolledOffset;

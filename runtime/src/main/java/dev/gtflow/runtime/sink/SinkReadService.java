@@ -11,7 +11,7 @@ import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.read.TrimRequest;
 import dev.gtflow.runtime.node.TaskErrors;
 import dev.gtflow.runtime.route.OffsetWaiters;
-import dev.gtflow.runtime.task.TaskContext;
+import dev.gtflow.runtime.task.LogOwner;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,19 +23,20 @@ final class SinkReadService {
   private static final long TRIM_TIMEOUT_NANOS = SECONDS.toNanos(30);
   private static final long CLEANUP_DELAY_NANOS = SECONDS.toNanos(1);
 
-  private final TaskContext context;
+  private final LogOwner owner;
   private final String sinkName;
   private final SinkPartition partition;
   private final OffsetWaiters waiters;
   private CompletableFuture<Void> overdueUpdate = CompletableFuture.completedFuture(null);
   private boolean isTrimTimerRunning;
+  private boolean isFinal;
   private CompletableFuture<Void> retention = CompletableFuture.completedFuture(null);
 
-  SinkReadService(TaskContext context, String sinkName, SinkPartition partition) {
+  SinkReadService(LogOwner owner, String sinkName, SinkPartition partition) {
     this.sinkName = sinkName;
-    this.context = context;
+    this.owner = owner;
     this.partition = partition;
-    waiters = new OffsetWaiters(context.getLoop());
+    waiters = new OffsetWaiters(owner.getLoop());
     partition.setCommitListener(() -> waiters.releaseUpTo(partition.getCommittedOffset()));
   }
 
@@ -55,18 +56,28 @@ final class SinkReadService {
   }
 
   CompletableFuture<Void> trimRecords(TrimRequest request) {
-    return confirmOwnershipIf(request.offset() > partition.getCommittedOffset())
+    long offset =
+        isFinal && request.offset() == TrimRequest.FINAL_END
+            ? partition.getCommittedOffset()
+            : request.offset();
+    return confirmOwnershipIf(offset > partition.getCommittedOffset())
         .thenCompose(
             unused -> {
-              checkCursor(request.offset(), request.historyId());
-              return deleteRecordsBefore(request.offset());
+              checkCursor(offset, request.historyId());
+              return deleteRecordsBefore(offset);
             })
         .thenCompose(unused -> partition.getLease().awaitEarlierLeases());
   }
 
+  /** Tells readers that no record will follow the committed ones. */
+  void markFinal() {
+    isFinal = true;
+    waiters.releaseUpTo(Long.MAX_VALUE);
+  }
+
   /** An earlier epoch may have ended before it deleted the blocks of hidden records. */
   void scheduleCleanup() {
-    context.getLoop().schedule(CLEANUP_DELAY_NANOS, () -> applyRetention(Long.MIN_VALUE));
+    owner.getLoop().schedule(CLEANUP_DELAY_NANOS, () -> applyRetention(Long.MIN_VALUE));
   }
 
   /** Deletes the records that were committed before {@code cutoffMillis}. */
@@ -80,7 +91,7 @@ final class SinkReadService {
                   header.endOffset() > history.getDeletedOffset()
                       && !hasExpiredByHeader(header, cutoffMillis));
     }
-    if (!context.isProcessing()) {
+    if (!owner.isProcessing()) {
       commitHistory();
     }
   }
@@ -90,21 +101,21 @@ final class SinkReadService {
   }
 
   CompletableFuture<FindOffset.Response> findOffset(long steadyMillis) {
-    return context
+    return owner
         .confirmOwnershipForQuery()
         .thenApply(unused -> findCommittedOffset(steadyMillis))
         .thenApply(offset -> createOffsetResponse(offset == 0 ? ReadRequest.EARLIEST : offset));
   }
 
   CompletableFuture<FindOffset.Response> findDeletedOffset() {
-    return context
+    return owner
         .confirmOwnershipForQuery()
         .thenApply(unused -> createOffsetResponse(partition.getHistory().getDeletedOffset()));
   }
 
   /** Reads a record, since only the log knows what earlier releases have deleted. */
   CompletableFuture<FindOffset.Response> findFirstOffset() {
-    return context
+    return owner
         .confirmOwnershipForQuery()
         .thenCompose(unused -> partition.readRecords(0, 1, /* isSizeStrict= */ false))
         .thenApply(
@@ -116,7 +127,7 @@ final class SinkReadService {
   }
 
   private FindOffset.Response createOffsetResponse(long offset) {
-    return new FindOffset.Response(context.getEpoch(), offset);
+    return new FindOffset.Response(owner.getEpoch(), offset);
   }
 
   private long findCommittedOffset(long steadyMillis) {
@@ -133,7 +144,7 @@ final class SinkReadService {
 
   private void commitHistory() {
     if (partition.getHistory().hasChanges()) {
-      context.tryCommitSection(SinkPlugin.getSectionName(sinkName), partition::writeHistorySection);
+      owner.tryCommitSection(SinkPlugin.getSectionName(sinkName), partition::writeHistorySection);
     }
   }
 
@@ -147,7 +158,7 @@ final class SinkReadService {
     }
     commitHistory();
     if (history.hasChanges()) {
-      throw TaskErrors.createUnavailableError(context.getTaskId(), "cannot store a trim now");
+      throw TaskErrors.createUnavailableError(owner.getTaskId(), "cannot store a trim now");
     }
     checkTrimTimeout(history.whenDurable());
     return CompletableFuture.allOf(history.whenDurable(), trimmed);
@@ -162,7 +173,7 @@ final class SinkReadService {
       throw new RequestException(
           TrimRequest.NOT_DURABLE,
           "the trim of partition %d of sink \"%s\" is not durable, so its records may return; if \"gtflow status\" shows full disks, free more space, and repeat the trim"
-              .formatted(context.getTaskId().partition(), sinkName));
+              .formatted(owner.getTaskId().partition(), sinkName));
     }
     if (!isTrimTimerRunning) {
       isTrimTimerRunning = true;
@@ -172,17 +183,15 @@ final class SinkReadService {
             overdueUpdate = update;
           };
       Futures.reportFailure(
-          context
+          owner
               .confirmOwnership()
-              .thenRun(() -> context.getLoop().schedule(TRIM_TIMEOUT_NANOS, onTimeout)));
+              .thenRun(() -> owner.getLoop().schedule(TRIM_TIMEOUT_NANOS, onTimeout)));
     }
   }
 
   /** A superseded owner's end is too low, and it has records that its successor has trimmed. */
   private CompletableFuture<Void> confirmOwnershipIf(boolean isRequired) {
-    return isRequired
-        ? context.confirmOwnershipForQuery()
-        : CompletableFuture.completedFuture(null);
+    return isRequired ? owner.confirmOwnershipForQuery() : CompletableFuture.completedFuture(null);
   }
 
   private void checkCursor(long offset, Optional<Integer> historyId) {
@@ -205,7 +214,7 @@ final class SinkReadService {
   private CompletableFuture<Void> waitForRecords(ReadRequest request) {
     checkCursor(request.offset(), request.historyId());
     long endOffset = partition.getCommittedOffset();
-    if (Math.max(0, request.offset()) < endOffset || request.waitMillis() <= 0) {
+    if (Math.max(0, request.offset()) < endOffset || request.waitMillis() <= 0 || isFinal) {
       return CompletableFuture.completedFuture(null);
     }
     return waiters.waitFor(endOffset + 1, Math.min(request.waitMillis(), MAX_WAIT_MILLIS));
@@ -230,14 +239,15 @@ final class SinkReadService {
     }
     long nextOffset = chunks.isEmpty() ? firstOffset : chunks.get(chunks.size() - 1).getEndOffset();
     return new ReadRequest.Response(
-        context.getEpoch(),
+        owner.getEpoch(),
         chunks,
         endOffset,
-        partition.getHistory().listRuns(firstOffset, nextOffset));
+        partition.getHistory().listRuns(firstOffset, nextOffset),
+        isFinal);
   }
 
   private String describeCursor(long offset) {
     return "the cursor is at offset %s in partition %s of sink \"%s\""
-        .formatted(offset, context.getTaskId().partition(), sinkName);
+        .formatted(offset, owner.getTaskId().partition(), sinkName);
   }
 }

@@ -48,6 +48,12 @@ final class ProducerRegistrar {
           CompletableFuture.completedFuture(
               createResponse(entry, table.getInheritedEpoch() + ++lastGrantId));
       case CLAIM -> respondWhenDurable(claimEpoch(request, entry));
+      case RECLAIM -> {
+        if (entry == null || entry.registration.epoch() == 0) {
+          throw ProducerErrors.createFencedError(request.producerId());
+        }
+        yield respondWhenDurable(claimEpoch(request, entry));
+      }
       case TRY_CLAIM ->
           context.isSuspended()
               ? respondWithoutGrant(entry)
@@ -73,7 +79,7 @@ final class ProducerRegistrar {
   }
 
   private ListProducersRequest.Response createPage(ListProducersRequest request) {
-    HashRange range = context.getGroup().getRangeMap().getRange(context.getTaskId().partition());
+    HashRange range = SourceParents.getRange(context);
     List<ListProducersRequest.Item> producers =
         table
             .streamEntries()

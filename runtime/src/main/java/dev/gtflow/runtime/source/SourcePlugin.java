@@ -153,11 +153,16 @@ public final class SourcePlugin implements TaskPlugin {
     Map<String, ProducerRegistrar> registrars = new LinkedHashMap<>();
     receivers.forEach((name, receiver) -> registrars.put(name, receiver.getRegistrar()));
     context.addComponent(new ProducerRegistrars(registrars));
+    SourceImports imports = new SourceImports(context, settings, archiveMemory);
+    receivers.forEach((name, receiver) -> imports.addTable(name, receiver.getTable()));
+    context.addComponent(imports);
   }
 
   @Override
   public void installImport(TaskContext context) {
-    context.addComponent(new SourceImports(context, settings, archiveMemory));
+    SourceImports imports = new SourceImports(context, settings, archiveMemory);
+    SourceParents.collectGenerationParents(context).forEach(imports::addStoredTable);
+    context.addComponent(imports);
   }
 
   private void scheduleCheckpoint(TaskContext context, long delayNanos) {

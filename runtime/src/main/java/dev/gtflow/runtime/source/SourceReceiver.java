@@ -74,7 +74,7 @@ final class SourceReceiver {
             archiveMemory,
             context::getFeatureLevel,
             PositionConverter.createForPartition(
-                context.getTaskId(), context.getGroup().partitionCount()),
+                context.getTaskId(), context.getGroup().getLayout().initialPartitionCount()),
             entry -> sendStatus(entry, Code.PROGRESS, 0));
     registrar = new ProducerRegistrar(context, table, staleEpochCounter);
     context.addParticipant(getSectionName(sourceName), table);
@@ -82,6 +82,10 @@ final class SourceReceiver {
 
   static String getSectionName(String sourceName) {
     return "source/" + sourceName;
+  }
+
+  ProducerTable getTable() {
+    return table;
   }
 
   ProducerRegistrar getRegistrar() {

@@ -33,6 +33,7 @@ import dev.gtflow.runtime.node.TaskErrors;
 import dev.gtflow.runtime.spec.TaskPhase;
 import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.StateMemory;
+import dev.gtflow.storage.Log;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -317,6 +318,11 @@ public final class Task implements TaskContext, ChannelContext {
   @Override
   public CompletableFuture<TaskLog> openOutputLog(String sinkName) {
     return loader.openLog(new LogId(spec.id(), LogId.Kind.OUTPUT, sinkName));
+  }
+
+  @Override
+  public CompletableFuture<TaskLog> bridgeLog(Supplier<CompletableFuture<Log>> opener) {
+    return loop.callMainLoop(() -> opener.get().thenApply(log -> new LogBridge(log, loop)));
   }
 
   @Override

@@ -1,12 +1,14 @@
 package dev.gtflow.runtime.upgrade;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Permission;
-import dev.gtflow.protocol.range.RangeMap;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.checkpoint.SectionNames;
 import dev.gtflow.runtime.host.TaskPlugin;
@@ -15,14 +17,17 @@ import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.node.TaskErrors;
 import dev.gtflow.runtime.restore.ParentSection;
 import dev.gtflow.runtime.route.RouteService;
+import dev.gtflow.runtime.source.SourceParents;
 import dev.gtflow.runtime.task.TaskComponent;
 import dev.gtflow.runtime.task.TaskContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /**
  * Gives each source of a task a {@link SourceSample}. The main loop serves them, because the reason
@@ -38,30 +43,45 @@ public final class SourceSamplePlugin implements TaskPlugin {
 
   private final class TaskSamples implements TaskComponent {
     private final TaskId task;
+    private final TaskContext context;
+    private final Function<String, NavigableMap<TaskId, HashRange>> parentsBySource;
     private final Map<String, SourceSample> samplesBySource = new TreeMap<>();
 
-    private final List<RangeMap.Entry> parents;
-
-    TaskSamples(TaskId task, List<RangeMap.Entry> parents) {
-      this.task = task;
-      this.parents = parents;
+    TaskSamples(
+        TaskContext context, Function<String, NavigableMap<TaskId, HashRange>> parentsBySource) {
+      this.context = context;
+      this.parentsBySource = parentsBySource;
+      task = context.getTaskId();
     }
 
+    SourceSample addSample(String sourceName) {
+      SourceSample sample = new SourceSample();
+      samplesBySource.put(sourceName, sample);
+      context.addParticipant(SectionNames.SOURCE_SAMPLE_PREFIX + sourceName, sample);
+      return sample;
+    }
+
+    /** A record need not contain its key, so a parent's whole sample passes to its first child. */
     @Override
     public List<ParentSection> listParentSections() {
       List<ParentSection> sections = new ArrayList<>();
-      for (RangeMap.Entry parent : parents) {
-        samplesBySource.forEach(
-            (name, sample) -> {
-              SourceSample parentSample = new SourceSample();
-              sections.add(
-                  new ParentSection(
-                      new TaskId(task.jobId(), task.groupId(), parent.partition()),
-                      SectionNames.SOURCE_SAMPLE_PREFIX + name,
-                      parentSample,
-                      () -> sample.importSample(parentSample)));
-            });
-      }
+      HashRange ownRange = SourceParents.getRange(context);
+      samplesBySource.forEach(
+          (sourceName, sample) ->
+              parentsBySource
+                  .apply(sourceName)
+                  .forEach(
+                      (parent, range) -> {
+                        if (ownRange.containsHash((int) range.start())) {
+                          SourceSample inherited = new SourceSample();
+                          sections.add(
+                              new ParentSection(
+                                  parent,
+                                  SectionNames.SOURCE_SAMPLE_PREFIX + sourceName,
+                                  inherited,
+                                  () -> sample.importSample(inherited)));
+                        }
+                      }));
       return sections;
     }
 
@@ -96,16 +116,25 @@ public final class SourceSamplePlugin implements TaskPlugin {
     if (context.getGroup().kind() != TaskGroup.Kind.CHAIN) {
       return;
     }
-    TaskSamples samples = new TaskSamples(context.getTaskId(), context.listParents());
+    TaskSamples samples =
+        new TaskSamples(context, sourceName -> SourceParents.collectRangeParents(context));
     for (JobEndpoints.Endpoint source :
         RouteService.describeEndpoints(context.getJob()).sources()) {
       if (source.hasGroup(context.getTaskId().groupId())) {
-        SourceSample sample = new SourceSample();
-        samples.samplesBySource.put(source.name(), sample);
-        context.addParticipant(SectionNames.SOURCE_SAMPLE_PREFIX + source.name(), sample);
+        SourceSample sample = samples.addSample(source.name());
         context.getSourceQueue(source.name()).setProcessedListener(sample::sampleBatch);
       }
     }
+    context.addComponent(samples);
+  }
+
+  @Override
+  public void installImport(TaskContext context) {
+    Map<String, NavigableMap<TaskId, HashRange>> parents =
+        SourceParents.collectGenerationParents(context);
+    TaskSamples samples =
+        new TaskSamples(context, sourceName -> requireNonNull(parents.get(sourceName)));
+    parents.keySet().forEach(samples::addSample);
     context.addComponent(samples);
   }
 

@@ -376,7 +376,8 @@ public final class CopyJobCluster {
     List<TaskPlugin> plugins =
         Stream.of(
                 new SourcePlugin(services, SOURCE_SETTINGS),
-                new SinkPlugin(services, SINK_SETTINGS),
+                new SinkPlugin(
+                    services, SINK_SETTINGS, (jobId, groupId, step) -> new CompletableFuture<>()),
                 new ImportMonitor())
             .map(pluginDecorator)
             .toList();

@@ -65,7 +65,7 @@ class ReaderProtocolTest {
         cluster.await(
             TaskCall.start(routes, request.task(), request, ReadRequest.Response.class, 0));
 
-    assertThat(response).isEqualTo(new ReadRequest.Response(1, List.of(), 2_000, List.of()));
+    assertThat(response).isEqualTo(new ReadRequest.Response(1, List.of(), 2_000, List.of(), false));
   }
 
   @Test

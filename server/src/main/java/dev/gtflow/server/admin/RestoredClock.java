@@ -79,7 +79,7 @@ final class RestoredClock {
   private CompletableFuture<Long> findLastWrite(JobInfo job, BooleanSupplier isActive) {
     List<JobEndpoints.Endpoint> sinks = RouteService.describeEndpoints(job).sinks();
     List<CompletableFuture<FindLastWrite.Response>> responses =
-        job.listTasks().stream()
+        job.listTasksWithLogs().stream()
             .filter(task -> sinks.stream().anyMatch(sink -> sink.hasGroup(task.groupId())))
             .map(task -> callTask(task, isActive))
             .toList();

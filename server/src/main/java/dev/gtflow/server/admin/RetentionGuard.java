@@ -48,7 +48,7 @@ final class RetentionGuard {
       NodeServices services, JobInfo job, JobEndpoints.Endpoint sink) {
     long deadlineNanos = services.getMainLoop().nowNanos() + TIMEOUT_NANOS;
     CompletableFuture<Long> total = CompletableFuture.completedFuture(0L);
-    for (TaskId task : job.listTasks()) {
+    for (TaskId task : job.listTasksWithLogs()) {
       if (sink.hasGroup(task.groupId())) {
         ReadRequest request =
             ReadRequest.createProbe(task, sink.name(), ReadRequest.EARLIEST, Optional.empty());

@@ -2,19 +2,16 @@ package dev.gtflow.server.admin;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.gtflow.api.internal.graph.Stage;
-import dev.gtflow.api.internal.graph.StageKind;
-import dev.gtflow.api.internal.plan.ChainPlan;
-import dev.gtflow.api.internal.plan.ExecutionPlan;
-import dev.gtflow.api.internal.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.node.OwnerCalls;
-import dev.gtflow.runtime.spec.JobDefinitions;
+import dev.gtflow.runtime.route.RouteService;
 import dev.gtflow.runtime.upgrade.SourceSamplePlugin.GetSourceSample;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -44,31 +41,26 @@ final class SampleCollector {
   /** Never fails. */
   static CompletableFuture<Map<String, List<Bytes>>> collectSamples(
       NodeServices services, JobInfo job) {
-    JobDefinition definition = JobDefinitions.decodeDefinition(job);
+    JobEndpoints endpoints = RouteService.describeEndpoints(job);
     SampleCollector collector = new SampleCollector(services);
     return CompletableFuture.allOf(
-            definition.plan().graph().stages().stream()
-                .filter(stage -> stage.kind() == StageKind.SOURCE)
-                .map(Stage::name)
-                .map(name -> collector.askTasks(name, listTasks(job, definition, name)))
+            endpoints.sources().stream()
+                .map(
+                    source ->
+                        collector.askTasks(
+                            source.name(),
+                            listTasks(job, endpoints.listProducerGenerations(source))))
                 .toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> collector.recordsBySource);
   }
 
-  /** The newest come first. The tasks that a repartitioning has retired keep their samples. */
-  private static List<TaskId> listTasks(JobInfo job, JobDefinition definition, String sourceName) {
-    List<ExecutionPlan> plans = new ArrayList<>(definition.retiredPlans());
-    plans.add(definition.plan());
-    List<TaskId> tasks = new ArrayList<>();
-    for (int index = plans.size() - 1; index >= 0; index--) {
-      for (ChainPlan chain : plans.get(index).chains()) {
-        if (chain.getSources().stream().anyMatch(source -> source.name().equals(sourceName))
-            && !definition.isRemovedEndpoint(sourceName, chain.groupId())) {
-          tasks.addAll(job.getGroup(chain.groupId()).listRoutedTasks(job.id()));
-        }
-      }
-    }
-    return tasks;
+  /** The newest come first. The tasks that format level 3 has retired keep their samples. */
+  private static List<TaskId> listTasks(JobInfo job, List<JobEndpoints.Generation> generations) {
+    return generations.stream()
+        .map(JobEndpoints.Generation::groupId)
+        .sorted(Comparator.reverseOrder())
+        .flatMap(groupId -> job.getGroup(groupId).listRoutedTasks(job.id()).stream())
+        .toList();
   }
 
   private CompletableFuture<Void> askTasks(String sourceName, List<TaskId> tasks) {

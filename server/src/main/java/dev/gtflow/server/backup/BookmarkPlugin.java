@@ -1,26 +1,74 @@
 package dev.gtflow.server.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.protocol.backup.BookmarkRequest;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.MemoryBudget;
-import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.net.Permission;
-import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.runtime.host.TaskPlugin;
 import dev.gtflow.runtime.host.TaskRouter;
+import dev.gtflow.runtime.node.TaskErrors;
+import dev.gtflow.runtime.restore.ParentSection;
 import dev.gtflow.runtime.route.RouteService;
+import dev.gtflow.runtime.source.SourceParents;
 import dev.gtflow.runtime.task.TaskComponent;
 import dev.gtflow.runtime.task.TaskContext;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
-/** Keeps each source's bookmarks in the first partition that it ever had. That is never deleted. */
+/**
+ * Keeps each source's bookmarks in the task that has hash 0, which passes them to its child. Of the
+ * generations that format level 3 has left, that is the first.
+ */
 public final class BookmarkPlugin implements TaskPlugin {
-  private record Tables(TaskContext context, Map<String, BookmarkTable> tablesBySource)
-      implements TaskComponent {
+  private static final class Tables implements TaskComponent {
+    private final TaskContext context;
+    private final MemoryBudget nodeMemory;
+    private final Function<String, NavigableMap<TaskId, HashRange>> parentsBySource;
+    private final Map<String, BookmarkTable> tablesBySource = new TreeMap<>();
+
+    Tables(
+        TaskContext context,
+        MemoryBudget nodeMemory,
+        Function<String, NavigableMap<TaskId, HashRange>> parentsBySource) {
+      this.context = context;
+      this.nodeMemory = nodeMemory;
+      this.parentsBySource = parentsBySource;
+    }
+
+    void addTable(String sourceName) {
+      if (SourceParents.getRange(context).start() == 0) {
+        BookmarkTable table = new BookmarkTable(context::getFeatureLevel, nodeMemory.createShare());
+        tablesBySource.put(sourceName, table);
+        context.addParticipant(getSectionName(sourceName), table);
+      }
+    }
+
+    @Override
+    public List<ParentSection> listParentSections() {
+      List<ParentSection> sections = new ArrayList<>();
+      tablesBySource.forEach(
+          (sourceName, table) ->
+              parentsBySource.apply(sourceName).entrySet().stream()
+                  .filter(parent -> parent.getValue().start() == 0)
+                  .limit(1)
+                  .forEach(
+                      parent ->
+                          sections.add(
+                              new ParentSection(
+                                  parent.getKey(), getSectionName(sourceName), table, () -> {}))));
+      return sections;
+    }
+
     @Override
     public void close() {
       tablesBySource.values().forEach(BookmarkTable::close);
@@ -28,9 +76,8 @@ public final class BookmarkPlugin implements TaskPlugin {
 
     CompletableFuture<BookmarkRequest.Response> handleRequest(BookmarkRequest request) {
       BookmarkTable table = tablesBySource.get(request.partition().sourceName());
-      if (table == null) {
-        throw new RequestException(
-            ProducerErrors.UNKNOWN_SOURCE, "no bookmarks are kept by " + request.partition());
+      if (table == null || context.isClosed()) {
+        throw TaskErrors.createUnavailableError(context.getTaskId(), "does not have the bookmarks");
       }
       CompletableFuture<Void> confirmed;
       if (request.bookmark().isEmpty()) {
@@ -70,17 +117,26 @@ public final class BookmarkPlugin implements TaskPlugin {
 
   @Override
   public void install(TaskContext context) {
-    TaskId task = context.getTaskId();
-    Map<String, BookmarkTable> tables = new HashMap<>();
-    for (JobEndpoints.Endpoint source :
-        RouteService.describeEndpoints(context.getJob()).sources()) {
-      if (task.partition() == 0 && task.groupId() == source.generations().get(0).groupId()) {
-        BookmarkTable table = new BookmarkTable(context::getFeatureLevel, memory.createShare());
-        tables.put(source.name(), table);
-        context.addParticipant(getSectionName(source.name()), table);
+    JobEndpoints endpoints = RouteService.describeEndpoints(context.getJob());
+    Tables tables =
+        new Tables(context, memory, sourceName -> SourceParents.collectRangeParents(context));
+    for (JobEndpoints.Endpoint source : endpoints.sources()) {
+      if (endpoints.listProducerGenerations(source).get(0).groupId()
+          == context.getTaskId().groupId()) {
+        tables.addTable(source.name());
       }
     }
-    context.addComponent(new Tables(context, tables));
+    context.addComponent(tables);
+  }
+
+  @Override
+  public void installImport(TaskContext context) {
+    Map<String, NavigableMap<TaskId, HashRange>> parents =
+        SourceParents.collectGenerationParents(context);
+    Tables tables =
+        new Tables(context, memory, sourceName -> requireNonNull(parents.get(sourceName)));
+    parents.keySet().forEach(tables::addTable);
+    context.addComponent(tables);
   }
 
   private static String getSectionName(String sourceName) {

@@ -107,7 +107,8 @@ public final class CopyableLogs implements LogService {
     return Optional.ofNullable(openLogs.get(id));
   }
 
-  private boolean isPinned(LogId id) {
+  @Override
+  public boolean isPinned(LogId id) {
     return !pinsById.isEmpty()
         && pinsById.values().stream().anyMatch(pin -> pin.logs().contains(id));
   }

@@ -82,7 +82,8 @@ final class JobCutter {
     Map<TaskId, List<LogId>> logsByTask =
         request.logs().stream().collect(Collectors.groupingBy(LogId::task));
     Map<Peer, List<LogId>> logsByOwner = new LinkedHashMap<>();
-    for (TaskId task : cluster.findJob(request.jobId()).map(JobInfo::listTasks).orElse(List.of())) {
+    for (TaskId task :
+        cluster.findJob(request.jobId()).map(JobInfo::listTasksWithLogs).orElse(List.of())) {
       cluster
           .findOwnerAddress(task)
           .ifPresent(
@@ -148,7 +149,7 @@ final class JobCutter {
   /** Leaves out the tasks that have no log. */
   private Map<Peer, List<TaskId>> groupTasksByOwner(JobInfo job) {
     ExecutionPlan plan = JobDefinitions.decodeDefinition(job).plan();
-    return job.listTasks().stream()
+    return job.listTasksWithLogs().stream()
         .filter(task -> plan.findChain(task.groupId()).map(ChainPlan::checkpointed).orElse(true))
         .collect(
             Collectors.groupingBy(
@@ -170,6 +171,7 @@ final class JobCutter {
                 () -> new RequestException(AdminErrors.UNKNOWN_JOB, "the job was deleted"));
     if (job.state() == JobState.DEPLOYING
         || job.state().isReconfiguring()
+        || job.isChangingRanges()
         || !JobDefinitions.decodeDefinition(job).sinkClock().isOffsetKnown()) {
       throw Retries.createUnavailable("job \"" + job.name() + "\" is being deployed or changed");
     }
@@ -182,7 +184,9 @@ final class JobCutter {
   }
 
   private JobCut createCut(JobInfo job, List<LogRange> ranges, ClockReading time) {
-    if (getSettledJob(job.id()).version() != job.version()) {
+    JobInfo current = getSettledJob(job.id());
+    if (current.version() != job.version()
+        || current.sumLayoutRevisions() != job.sumLayoutRevisions()) {
       throw Retries.createUnavailable("job \"" + job.name() + "\" has changed during the cut");
     }
     long maxEpoch =

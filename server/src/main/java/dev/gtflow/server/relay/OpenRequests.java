@@ -49,6 +49,10 @@ final class OpenRequests {
       this.request = request;
     }
 
+    void addTask() {
+      openTaskCount++;
+    }
+
     long getRelayEndSequence() {
       return request.relaySequence()
           + request.records().endSequence()
@@ -122,16 +126,16 @@ final class OpenRequests {
 
   /**
    * Adds a request that includes all missing records below its end, and takes the next numbers of
-   * the relay's stream. It needs {@code taskCount} calls of {@link #finishTask}.
+   * the relay's stream. Unless it is empty, it needs a call of {@link Progress#addTask}, and one of
+   * {@link #finishTask} for each.
    */
-  Progress addRequest(String producerId, RecordSet records, int taskCount) {
+  Progress addRequest(String producerId, RecordSet records, boolean isEmpty) {
     findMissingRecords(producerId)
         .ifPresent(
             missing ->
                 changeMissingRecords(producerId, missing.removeBefore(records.endSequence())));
     Progress progress = new Progress(new Request(nextRelaySequence, producerId, records));
-    progress.openTaskCount = taskCount;
-    if (taskCount == 0) {
+    if (isEmpty) {
       emptyRequests.add(progress);
     } else {
       requestsBySequence.put(nextRelaySequence, progress);

@@ -37,7 +37,9 @@ final class RelayBuffer {
   private static final long MAX_QUEUE_BYTES = 32 << 20;
 
   private record Call(
-      RelayRequest request, BitSet partitions, CompletableFuture<RelayRequest.Response> response) {
+      RelayRequest request,
+      BitSet rangeIndexes,
+      CompletableFuture<RelayRequest.Response> response) {
     int getByteCount() {
       return request.body().records().length();
     }
@@ -83,11 +85,12 @@ final class RelayBuffer {
       throw Retries.createUnavailable("the relay is stopped or suspended");
     }
     RecordBuffer records = routeRecords(request);
-    Call call = new Call(request, outbox.selectPartitions(records), new CompletableFuture<>());
+    Call call =
+        new Call(request, outbox.getQueues().selectIndexes(records), new CompletableFuture<>());
     if (hasCapacity(call)) {
       serveCall(call, records);
     } else {
-      outbox.claimPartitions(call.partitions());
+      outbox.getQueues().claimRanges(call.rangeIndexes());
       enqueueCall(call);
     }
     long startNanos = context.getLoop().nowNanos();
@@ -123,7 +126,7 @@ final class RelayBuffer {
   }
 
   void finishRestore() {
-    outbox.startForwarding(this::serveWaitingCalls);
+    outbox.startForwarding(this::serveWaitingCalls, this::rerouteWaitingCalls);
   }
 
   void close() {
@@ -173,11 +176,22 @@ final class RelayBuffer {
             });
   }
 
+  private void rerouteWaitingCalls() {
+    waitingCalls.replaceAll(
+        (callNumber, call) -> {
+          BitSet rangeIndexes = outbox.getQueues().selectIndexes(routeRecords(call.request()));
+          outbox.getQueues().claimRanges(rangeIndexes);
+          return new Call(call.request(), rangeIndexes, call.response());
+        });
+    serveWaitingCalls();
+  }
+
   private boolean hasCapacity(Call call) {
     return outbox.isOpen()
         && !requests.hasInheritedRequest(call.request().producerId())
-        && outbox.hasCapacity(
-            call.partitions(), call.isBulk() ? BULK_QUEUE_BYTES : MAX_QUEUE_BYTES);
+        && outbox
+            .getQueues()
+            .hasCapacity(call.rangeIndexes(), call.isBulk() ? BULK_QUEUE_BYTES : MAX_QUEUE_BYTES);
   }
 
   private void serveCall(Call call, RecordBuffer records) {

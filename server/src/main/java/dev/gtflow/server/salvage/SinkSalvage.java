@@ -149,7 +149,9 @@ public final class SinkSalvage {
           "the missing servers are a majority, and may have continued the job without these");
     }
     for (JobEndpoints.Generation generation : sink.generations()) {
-      for (int partition = 0; partition < generation.partitionCount(); partition++) {
+      // Parents have lower numbers than their children.
+      for (int partition :
+          job.getGroup(generation.groupId()).getLayout().collectReadableRanges().keySet()) {
         uncertainties.addAll(
             salvagePartition(
                 sink, new TaskId(job.id(), generation.groupId(), partition), onRecords, onGap));

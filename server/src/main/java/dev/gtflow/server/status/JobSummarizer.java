@@ -66,9 +66,8 @@ final class JobSummarizer {
       List<String> stages =
           chain.map(ChainPlan::getStageNames).orElse(List.of(describeSystemGroup(group)));
       String groupName = chain.map(JobSummarizer::describeChain).orElse(describeSystemGroup(group));
-      for (int partition = 0; partition < group.partitionCount(); partition++) {
-        (chain.isPresent() ? tasks : systemTasks)
-            .add(summarizeTask(new TaskId(job.id(), group.id(), partition), groupName, stages));
+      for (TaskId task : group.listTasks(job.id())) {
+        (chain.isPresent() ? tasks : systemTasks).add(summarizeTask(task, groupName, stages));
       }
     }
     return new JobSummary(
@@ -128,12 +127,12 @@ final class JobSummarizer {
     };
   }
 
-  private static StageSummary summarizeStage(ChainPlan chain, Stage stage) {
+  private StageSummary summarizeStage(ChainPlan chain, Stage stage) {
     return new StageSummary(
         stage.name(),
         StatusService.formatConstant(stage.kind()),
         chain.groupId(),
-        chain.partitionCount());
+        job.getGroup(chain.groupId()).partitionCount());
   }
 
   private ChannelSummary summarizeChannel(Channel channel) {

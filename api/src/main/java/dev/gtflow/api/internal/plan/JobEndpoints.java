@@ -59,6 +59,14 @@ public record JobEndpoints(
     }
   }
 
+  /** Returns the generations of {@code source} whose tasks have its producers' positions. */
+  public List<Generation> listProducerGenerations(Endpoint source) {
+    int firstGroupId = Math.min(firstProducerGroupId, source.getCurrentGeneration().groupId());
+    return source.generations().stream()
+        .filter(generation -> generation.groupId() >= firstGroupId)
+        .toList();
+  }
+
   /** Returns the migrations of one source or sink, oldest first. */
   public List<SchemaChange> listSchemaChanges(String endpointName) {
     return schemaChanges.stream().filter(change -> change.sinkName().equals(endpointName)).toList();

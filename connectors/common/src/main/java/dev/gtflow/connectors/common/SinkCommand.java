@@ -1,5 +1,7 @@
 package dev.gtflow.connectors.common;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.GtflowClient;
@@ -151,6 +153,9 @@ public abstract class SinkCommand extends ConnectorCommand {
       BiFunction<List<SinkBatch>, Cursor, Transaction> encoder) {
     boolean isStartSaved =
         !savedOffsets.isEmpty() && !savedOffsets.containsValue(ReadRequest.EARLIEST);
+    if (!isStartSaved && initialCursor == null) {
+      initialCursor = reader.getCursor();
+    }
     boolean isAtEnd = reader.isAtEnd();
     List<SinkBatch> batches =
         isAtEnd
@@ -158,10 +163,7 @@ public abstract class SinkCommand extends ConnectorCommand {
             : pollBatches(reader, isStartSaved ? POLL_TIMEOUT : INITIAL_POLL_TIMEOUT);
     Cursor cursor = reader.getCursor();
     if (!isStartSaved) {
-      initialCursor =
-          initialCursor == null
-              ? rewindCursor(cursor, batches)
-              : resolveOffsets(initialCursor, rewindCursor(cursor, batches));
+      initialCursor = resolveOffsets(requireNonNull(initialCursor), rewindCursor(cursor, batches));
     }
     if (!batches.isEmpty() || (!isStartSaved && !cursor.offsets().equals(savedOffsets))) {
       return Optional.of(new PendingCommit(encoder.apply(batches, cursor), cursor.offsets()));
@@ -180,8 +182,7 @@ public abstract class SinkCommand extends ConnectorCommand {
     resolved
         .offsets()
         .forEach((task, offset) -> offsets.replace(task, ReadRequest.EARLIEST, offset));
-    return new Cursor(
-        cursor.clusterId(), cursor.jobId(), cursor.sinkName(), offsets, cursor.historyIds());
+    return cursor.withOffsets(offsets);
   }
 
   private static Cursor rewindCursor(Cursor cursor, List<SinkBatch> batches) {
@@ -192,7 +193,7 @@ public abstract class SinkCommand extends ConnectorCommand {
           batch.firstOffset(),
           Math::min);
     }
-    return new Cursor(cursor.clusterId(), cursor.jobId(), cursor.sinkName(), offsets);
+    return cursor.withOffsets(offsets);
   }
 
   private List<SinkBatch> pollBatches(SinkReader reader, Duration timeout) {
