@@ -27,6 +27,10 @@ run_seeds() {
 source "$(dirname "$0")/../config/mutations.sh"
 $is_dry_run || mvn -B -q -Dquick -Dmaven.test.skip -pl simulation -am package >build.log
 
+check_mutation multicast_repeats_first_suffix Messenger \
+  'messages.get(index), level' 'first, level'
+check_mutation multicast_counts_as_confirmation SegmentWriter \
+  'entry.sentMask.or(mask);' 'entry.sentMask.or(mask); entry.confirmedMask.or(mask); entry.confirmedMask.clear(0);'
 check_mutation release_before_durable OutboundChannel \
   'return new CheckpointSection(' 'release.run(); return new CheckpointSection('
 check_mutation channel_acknowledges_before_durable InboundChannel \
@@ -182,7 +186,11 @@ check_mutation overlay_keeps_superseded_processes Overlay \
 check_mutation overlay_accepts_other_history Overlay \
   'bundle.historyId() != links.getHistoryId()' 'false'
 check_mutation overlay_does_not_reroute Overlay \
-  'bundles.forEach(frames -> routeFrames(frames, 0));' ''
+  'routeFrames(frames, link.getNeighbor().startId(), 0, null)' '{}'
+check_mutation receipt_covers_held_frames Link \
+  'Math.min(receipt, source.getHeldSequence() - 1)' 'receipt'
+check_mutation late_shards_are_not_held WriteQueue \
+  'isWave ? idleNanos : Math.max(idleNanos, deadlineNanos)' 'idleNanos'
 check_mutation overlay_timeout_is_fixed ReceiptTimeouts \
   '4 * meanExcessNanos' '0'
 
