@@ -34,6 +34,7 @@ enum Feature {
   RELAYED_FRAME("protocol.overlay.Overlay#forwardFrame"),
   RELAYED_MULTICAST("protocol.overlay.Overlay#splitMulticast"),
   RELAY_TIMEOUT("protocol.overlay.Overlay#handleTimeout"),
+  CONTENDED_NODE("control.metadata.HealthTable#setContendedNodeIds"),
   RELAY_DETOUR("protocol.overlay.RelaySelector#findDetour"),
   PRODUCER_IMPORT("runtime.source.ProducerImport$MergedRow#toRow"),
   DEAD_LETTER("runtime.chain.DeadLetterGuard#createDeadLetter"),

@@ -25,6 +25,8 @@ final class ProcessFaults {
   }
 
   void pauseProcess(SimulatedNode node) {
+    // Relays are then replaced by the controller too.
+    node.getProcess().setStealPercent(50);
     schedule.applyTemporarily(node.getProcess()::pause, node::resumeProcess);
   }
 

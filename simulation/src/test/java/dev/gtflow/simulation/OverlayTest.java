@@ -53,9 +53,10 @@ class OverlayTest {
 
   private final Simulator simulator = new Simulator(1);
   private final List<Endpoint> endpoints = new ArrayList<>();
+  private final Set<String> contendedNodeIds = new HashSet<>();
 
   @ParameterizedTest
-  @CsvSource({"DIRECT, 99, 198, 198", "AUTO, 30, 12, 120"})
+  @CsvSource({"DIRECT, 99, 198, 198", "AUTO, 36, 12, 120"})
   void boundsTheWritesAndConnectionsOfAnAllToAllRound(
       Topology topology, int maxPeerCount, int maxMeanWriteCount, int maxWriteCount) {
     startCluster(100, 0, topology);
@@ -78,7 +79,7 @@ class OverlayTest {
   }
 
   @Test
-  void sendsAMulticastsCommonComponentsOnceForEachCell() {
+  void sendsAMulticastsCommonComponentsOnceForEachRelay() {
     startConnectedCluster();
     Endpoint origin = endpoints.get(15);
     long byteCount = origin.process.getNetwork().getSentByteCount();
@@ -88,7 +89,7 @@ class OverlayTest {
 
     assertEachEndpointHasItsPart(1);
     assertThat(origin.process.getNetwork().getSentByteCount() - byteCount)
-        .isBetween(10_000L, 12_000L);
+        .isBetween(20_000L, 22_000L);
   }
 
   @ParameterizedTest
@@ -229,6 +230,27 @@ class OverlayTest {
     origin.sendRequest(endpoints.get(25), 8, 5000, Route.PRIMARY);
     runMillis(30);
     assertThat(relay.process.getNetwork().getReceivedByteCount() - byteCount).isGreaterThan(5000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 11})
+  void replacesAContendedRelayWithAConnectedServer(int relayIndex) {
+    startClusterWithWaves();
+    contendedNodeIds.add("node-" + relayIndex);
+    endpoints.forEach(endpoint -> endpoint.listeners.forEach(Runnable::run));
+    Endpoint origin = endpoints.get(15);
+    assertThat(origin.isConnectedTo(endpoints.get(relayIndex + 2))).isTrue();
+    origin.sendMulticast(1, 0);
+    runMillis(100);
+    Endpoint relay = endpoints.get(relayIndex);
+    relay.process.pause();
+    endpoints.forEach(endpoint -> endpoint.parts.clear());
+
+    origin.sendMulticast(2, 0);
+    runMillis(100);
+
+    endpoints.remove(relay);
+    assertEachEndpointHasItsPart(2);
   }
 
   @Test
@@ -543,6 +565,7 @@ class OverlayTest {
                 case "getServers" ->
                     knownNodes.stream().filter(known -> known.role() == NodeRole.SERVER).toList();
                 case "getSlowNodes" -> Map.of();
+                case "getContendedNodeIds" -> contendedNodeIds;
                 case "addListener" -> {
                   listeners.add((Runnable) arguments[0]);
                   yield Cancellable.NONE;

@@ -33,6 +33,7 @@ public final class SimulatedProcess implements Environment {
   private long clockOffsetMillis;
   private long monotonicOffsetNanos;
   private int cpuPercent;
+  private int stealPercent;
   private long actionCostNanos;
   private long cpuIdleNanos;
   private boolean isAlive = true;
@@ -91,6 +92,16 @@ public final class SimulatedProcess implements Environment {
   @Override
   public int sampleCpuPercent() {
     return cpuPercent;
+  }
+
+  @Override
+  public int sampleStealPercent() {
+    return stealPercent;
+  }
+
+  /** Changes only what the process measures, and not its speed. */
+  public void setStealPercent(int percent) {
+    stealPercent = percent;
   }
 
   /** Gives all loops one shared core, which each action occupies for {@code actionCost}. */

@@ -30,6 +30,10 @@ public final class LoadReporter {
   /** Fewer long pauses in a minute may be one incident, such as a long collection. */
   public static final int MIN_RECURRING_PAUSE_COUNT = 4;
 
+  /** On 400 virtual machines, the median was 7, and a tenth had over 30. */
+  public static final int CONTENDED_STEAL_PERCENT =
+      Integer.getInteger("gtflow.contendedStealPercent", 18);
+
   private static final long PAUSE_HISTORY_NANOS = MINUTES.toNanos(1);
 
   /** Input normally waits at its producer for a checkpoint. */
@@ -55,7 +59,7 @@ public final class LoadReporter {
   private int term;
   private int sampleIndex;
   private long reportNanos = Network.NEVER;
-  private LeaderInput.Load report = new LeaderInput.Load("", 0, 0, 0, List.of());
+  private LeaderInput.Load report = new LeaderInput.Load("", 0, 0, 0, List.of(), 0);
 
   public LoadReporter(ControlContext context, LeaderChannel channel) {
     this.context = context;
@@ -113,7 +117,10 @@ public final class LoadReporter {
         isUrgent
             ? minIntervalNanos
             : NORMAL_INTERVAL_FACTOR * Math.max(SAMPLE_INTERVAL_NANOS, minIntervalNanos);
-    if ((isUrgent || !tasks.isEmpty() || reportNanos != Network.NEVER)
+    int stealPercent =
+        context.messenger().getRerouteNanos() > 0 ? context.environment().sampleStealPercent() : 0;
+    boolean isContended = stealPercent >= CONTENDED_STEAL_PERCENT;
+    if ((isUrgent || isContended || !tasks.isEmpty() || reportNanos != Network.NEVER)
         && loop.nowNanos() - reportNanos >= intervalNanos) {
       reportNanos = loop.nowNanos();
       report =
@@ -122,7 +129,8 @@ public final class LoadReporter {
               pauseMillis,
               longPauseNanos.size(),
               context.environment().sampleCpuPercent(),
-              tasks);
+              tasks,
+              stealPercent);
       channel.sendInput(report);
     }
   }

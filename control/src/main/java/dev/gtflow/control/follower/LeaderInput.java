@@ -3,6 +3,7 @@ package dev.gtflow.control.follower;
 import dev.gtflow.control.metadata.Command;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.cluster.TaskLoad;
+import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.Since;
 import dev.gtflow.protocol.wire.Tag;
@@ -40,9 +41,15 @@ public sealed interface LeaderInput {
    * @param pauseMillis the total delay of the last three timers on its main loop
    * @param longPauseCount the timers of the last minute that were noticeably late
    * @param cpuPercent the utilization of its machine or container
+   * @param stealPercent see {@link Environment#sampleStealPercent}; 0 in a cluster without cells
    */
   @Tag(5)
   record Load(
-      String nodeId, long pauseMillis, int longPauseCount, int cpuPercent, List<TaskLoad> tasks)
+      String nodeId,
+      long pauseMillis,
+      int longPauseCount,
+      int cpuPercent,
+      List<TaskLoad> tasks,
+      @Since(FormatLevel.V4) int stealPercent)
       implements LeaderInput {}
 }

@@ -38,6 +38,7 @@ final class HealthMonitor {
   private final ClientLinkTable clientLinks;
   private final CommitStallTable commitStalls;
   private final SlowNodeTracker slowNodes;
+  private final ContentionTracker contention = new ContentionTracker();
   private final FailureDetector detector;
   private long mediansNanos = Network.NEVER;
 
@@ -135,6 +136,7 @@ final class HealthMonitor {
   /** Returns whether {@code report} has made moves due. */
   boolean addLoad(LeaderInput.Load report) {
     loads.addReport(report, context.getLoop().nowNanos());
+    contention.addReport(report);
     // The controller's steps wait for its commits, which an overload delays too.
     if (context.getLoop().nowNanos() - mediansNanos >= context.timeouts().getHeartbeatNanos()) {
       updateMedians(replica.getMetadata());
@@ -155,6 +157,7 @@ final class HealthMonitor {
     updateMedians(draft);
     clientLinks.removeExpiredReports();
     slowNodes.publishChanges(draft, batch);
+    contention.publishChanges(draft, context.getLoop().nowNanos(), batch);
     Map<TaskId, Long> stateBytes = loads.listChangedStateBytes(draft.getHealthTable());
     retiredTasks.stream()
         .filter(task -> draft.getHealthTable().getStateBytes(task) > 0)

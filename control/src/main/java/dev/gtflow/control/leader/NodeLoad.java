@@ -86,8 +86,12 @@ final class NodeLoad {
     return evensTaskCounts ? groupOrder <= 0 : groupOrder < 0 && !source.hasLightPair();
   }
 
+  boolean isBusy() {
+    return busyPermille >= Tuning.BUSY_STEP_PERMILLE;
+  }
+
   boolean hasLightPair() {
-    return chainTaskCount == 2 && busyPermille > 0 && busyPermille < Tuning.BUSY_STEP_PERMILLE;
+    return chainTaskCount == 2 && busyPermille > 0 && !isBusy();
   }
 
   private static Comparator<NodeLoad> createOrder(int addedCount) {

@@ -55,6 +55,7 @@ final class Placement {
   private final Metadata metadata;
   private final BiFunction<NodeInfo, Long, Condition> clientConditions;
   private final ToIntFunction<TaskId> busyPermille;
+  private final Set<String> relayIds;
   private final boolean hasHotStandbys;
   private final boolean isSparse;
   private final Map<String, NodeLoad> loads = new LinkedHashMap<>();
@@ -74,7 +75,9 @@ final class Placement {
       BiFunction<NodeInfo, Long, Condition> clientConditions,
       ToDoubleFunction<String> capacities,
       ToIntFunction<TaskId> busyPermille,
+      Set<String> relayIds,
       boolean hasHotStandbys) {
+    this.relayIds = relayIds;
     this.metadata = metadata;
     isSparse = metadata.getNodeTable().listServers().size() >= Timeouts.MIN_SPARSE_SERVER_COUNT;
     this.clientConditions = clientConditions;
@@ -149,13 +152,20 @@ final class Placement {
     for (int index = groups.size() - 1; index >= 0; index--) {
       Group group = groups.get(index);
       updateConditions(group);
-      List<NodeLoad> targets =
-          loads.values().stream().filter(load -> load.condition == Condition.HEALTHY).toList();
       countGroupTasks(group);
-      while (remainingCount > 0
-          && !targets.isEmpty()
-          && rebalanceTask(group, Collections.min(targets, NodeLoad.BEST_TARGET_FIRST), isPinned)) {
-        remainingCount--;
+      for (boolean usesAvoidedNodes : List.of(false, true)) {
+        List<NodeLoad> targets =
+            loads.values().stream()
+                .filter(
+                    load ->
+                        load.condition == Condition.HEALTHY && isAvoided(load) == usesAvoidedNodes)
+                .toList();
+        while (remainingCount > 0
+            && !targets.isEmpty()
+            && rebalanceTask(
+                group, Collections.min(targets, NodeLoad.BEST_TARGET_FIRST), isPinned)) {
+          remainingCount--;
+        }
       }
     }
   }
@@ -223,6 +233,7 @@ final class Placement {
             : owner.condition != Condition.DRAINING;
 
     boolean prefersHosts = isFailover && !isHeavy(task);
+    boolean isLight = 2 * busyPermille.applyAsInt(task) < Tuning.BUSY_STEP_PERMILLE;
     long taskStateBytes = getStateBytes(task);
     Function<NodeLoad, Affinity> hostAffinity =
         load -> prefersHosts ? findHostAffinity(group, load) : Affinity.NONE;
@@ -233,7 +244,14 @@ final class Placement {
         // Every node fetches the jar at once, and a server already has more connections.
         .thenComparing(
             load -> group.kind() == TaskGroup.Kind.ARTIFACT && load.node.role() != NodeRole.SERVER)
+        .thenComparing(load -> isLight && isAvoided(load))
         .thenComparing(NodeLoad.BEST_TARGET_FIRST);
+  }
+
+  /** A light task is delayed less by a second one than by a relay's work or by a hypervisor. */
+  private boolean isAvoided(NodeLoad load) {
+    return relayIds.contains(load.node.id())
+        || (isSparse && metadata.getHealthTable().getContendedNodeIds().contains(load.node.id()));
   }
 
   private boolean isHeavy(TaskId task) {
@@ -275,6 +293,7 @@ final class Placement {
                     owners.containsKey(task)
                         && target.staysLighterThan(owners.get(task), group.kind())
                         && !(keepsLightPairs && owners.get(task).hasLightPair())
+                        && (!isAvoided(target) || owners.get(task).isBusy())
                         && target.hasRoomFor(getStateBytes(task))
                         && !isPinned.test(task))
             .max(

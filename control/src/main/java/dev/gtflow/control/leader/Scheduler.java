@@ -4,6 +4,7 @@ import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Metadata;
 import dev.gtflow.control.metadata.Timeouts;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.overlay.RelayFinder;
 import java.util.Map;
 
 /** Decides when tasks move. {@link Placement} chooses their targets. */
@@ -31,6 +32,7 @@ final class Scheduler {
             health::getClientCondition,
             health::getCapacity,
             health::getBusyPermille,
+            RelayFinder.findRelayIds(context.replica()),
             context.hasHotStandbys());
     placement.moveDisplacedTasks();
     preparer.removeObsolete(

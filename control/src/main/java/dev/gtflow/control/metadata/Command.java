@@ -81,4 +81,8 @@ public sealed interface Command {
   /** Records the state sizes that have changed. */
   @Tag(21)
   record SetStateBytes(Map<TaskId, Long> stateBytes) implements Command {}
+
+  /** Replaces the set of the nodes that their hypervisor delays most. */
+  @Tag(22)
+  record SetContendedNodes(List<String> nodeIds) implements Command {}
 }

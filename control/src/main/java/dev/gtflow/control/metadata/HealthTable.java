@@ -8,9 +8,11 @@ import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.Since;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** What the leader has learned about nodes and tasks that its successor could not learn again. */
 public final class HealthTable {
@@ -28,29 +30,46 @@ public final class HealthTable {
       Map<String, String> slowNodes,
       Map<TaskId, Long> stateBytes,
       List<Change.FailTask> failures,
-      @Since(FormatLevel.V3) Map<TaskId, String> suspensionCauses) {
-    static final Snapshot EMPTY = new Snapshot(Map.of(), Map.of(), List.of(), Map.of());
+      @Since(FormatLevel.V3) Map<TaskId, String> suspensionCauses,
+      @Since(FormatLevel.V4) List<String> contendedNodeIds) {
+    static final Snapshot EMPTY = new Snapshot(Map.of(), Map.of(), List.of(), Map.of(), List.of());
   }
 
   private final Map<String, String> slowNodes;
   private final Map<TaskId, Long> stateBytes;
   private final Map<TaskId, String> suspensionCauses;
   private final Map<TaskId, Change.FailTask> failures = new LinkedHashMap<>();
+  private Set<String> contendedNodeIds;
 
   HealthTable(Snapshot snapshot) {
     slowNodes = new LinkedHashMap<>(snapshot.slowNodes());
     stateBytes = new LinkedHashMap<>(snapshot.stateBytes());
     suspensionCauses = new LinkedHashMap<>(snapshot.suspensionCauses());
+    contendedNodeIds = new LinkedHashSet<>(snapshot.contendedNodeIds());
     snapshot.failures().forEach(failure -> failures.put(failure.task(), failure));
   }
 
   Snapshot toSnapshot() {
-    return new Snapshot(slowNodes, stateBytes, List.copyOf(failures.values()), suspensionCauses);
+    return new Snapshot(
+        slowNodes,
+        stateBytes,
+        List.copyOf(failures.values()),
+        suspensionCauses,
+        List.copyOf(contendedNodeIds));
   }
 
   /** Returns the cause for each node that was slow, and has not passed a test since. */
   public Map<String, String> getSlowNodes() {
     return Collections.unmodifiableMap(slowNodes);
+  }
+
+  /** Returns the nodes that their hypervisor delays most. */
+  public Set<String> getContendedNodeIds() {
+    return Collections.unmodifiableSet(contendedNodeIds);
+  }
+
+  void setContendedNodeIds(List<String> nodeIds) {
+    contendedNodeIds = new LinkedHashSet<>(nodeIds);
   }
 
   /** Returns about how much memory the task's state needs, or 0 if that is negligible. */

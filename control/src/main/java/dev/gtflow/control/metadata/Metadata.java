@@ -265,6 +265,8 @@ public final class Metadata {
       voters = update.voters();
     } else if (command instanceof Command.SetSlowness update) {
       health.setSlowness(update);
+    } else if (command instanceof Command.SetContendedNodes update) {
+      health.setContendedNodeIds(update.nodeIds());
     } else if (command instanceof Command.SetStateBytes update) {
       health.setStateBytes(update.stateBytes());
     } else if (command instanceof Command.Unregister unregister) {

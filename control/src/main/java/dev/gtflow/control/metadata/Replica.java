@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -229,6 +230,11 @@ public final class Replica implements ClusterView {
   @Override
   public List<NodeInfo> getServers() {
     return metadata.getNodeTable().listServers();
+  }
+
+  @Override
+  public Set<String> getContendedNodeIds() {
+    return metadata.getHealthTable().getContendedNodeIds();
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * This node's replica of the committed metadata. It may lag, but never goes back during one run.
@@ -47,6 +48,11 @@ public interface ClusterView {
   /** Returns the cause for each node that the controller keeps free of work because it is slow. */
   default Map<String, String> getSlowNodes() {
     return Map.of();
+  }
+
+  /** Returns the nodes that their hypervisor delays most. Others should relay. */
+  default Set<String> getContendedNodeIds() {
+    return Set.of();
   }
 
   /** Returns about how much memory the task's state needs, or 0 if that is negligible. */

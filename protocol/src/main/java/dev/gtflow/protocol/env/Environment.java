@@ -27,6 +27,14 @@ public interface Environment {
     return 0;
   }
 
+  /**
+   * Returns the share of the machine's recent demand for CPU time that a hypervisor has withheld,
+   * or 0 if it is unknown. Main loop only.
+   */
+  default int sampleStealPercent() {
+    return 0;
+  }
+
   Disk getDisk();
 
   Network getNetwork();

@@ -7,7 +7,6 @@ import dev.gtflow.protocol.net.Peer;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -59,6 +58,7 @@ final class CellMap {
   private final List<NodeInfo> nodes;
   private final List<NodeInfo> servers;
   private final Set<String> slowNodeIds;
+  private final Set<String> contendedNodeIds;
   private final boolean isSparse;
   private final int columnCount;
   private final List<List<Entry>> serversByCell = new ArrayList<>();
@@ -70,6 +70,7 @@ final class CellMap {
     nodes = List.copyOf(view.getNodes());
     servers = view.getServers();
     slowNodeIds = Set.copyOf(view.getSlowNodes().keySet());
+    contendedNodeIds = Set.copyOf(view.getContendedNodeIds());
     isSparse =
         switch (topology) {
           case AUTO -> servers.size() >= MIN_LARGE_SERVER_COUNT;
@@ -88,7 +89,8 @@ final class CellMap {
   boolean isCurrent(ClusterView view) {
     return nodes.equals(List.copyOf(view.getNodes()))
         && servers.equals(view.getServers())
-        && slowNodeIds.equals(view.getSlowNodes().keySet());
+        && slowNodeIds.equals(view.getSlowNodes().keySet())
+        && contendedNodeIds.equals(view.getContendedNodeIds());
   }
 
   /** Returns whether all nodes use relays, and so connect only to their neighbors. */
@@ -125,17 +127,40 @@ final class CellMap {
     return relays;
   }
 
+  /**
+   * Each column prefers the servers at an even distance, and the list alternates with that of the
+   * adjacent column. So two adjacent columns have different relays whichever servers are impaired,
+   * and each one's relay is the other's second.
+   */
   private List<Entry> selectRelays(int cell, int column) {
-    List<Entry> candidates = new ArrayList<>(serversByCell.get(cell));
-    Collections.rotate(candidates, -column);
-    return candidates.stream()
-        .filter(entry -> entry.node.isRunning() && (isSparse || !isImpaired(entry)))
-        .sorted(Comparator.comparing(this::isImpaired))
+    List<Entry> own = listEveryOtherServer(cell, column);
+    List<Entry> adjacent = listEveryOtherServer(cell, column ^ 1);
+    List<Entry> relays = new ArrayList<>();
+    for (int index = 0; index < MAX_RELAY_COUNT; index++) {
+      for (List<Entry> candidates : List.of(own, adjacent)) {
+        if (index < candidates.size()) {
+          relays.add(candidates.get(index));
+        }
+      }
+    }
+    return relays.stream()
+        .sorted(Comparator.comparing(this::isSlow))
         .limit(MAX_RELAY_COUNT)
         .toList();
   }
 
-  private boolean isImpaired(Entry entry) {
+  private List<Entry> listEveryOtherServer(int cell, int firstColumn) {
+    return serversByCell.get(cell).stream()
+        .filter(entry -> entry.column % 2 == firstColumn % 2)
+        .filter(entry -> entry.isRunning && (isSparse || !isSlow(entry)))
+        .sorted(
+            Comparator.comparing(this::isSlow)
+                .thenComparing(entry -> contendedNodeIds.contains(entry.node.id()))
+                .thenComparing(entry -> entry.column < firstColumn))
+        .toList();
+  }
+
+  private boolean isSlow(Entry entry) {
     return slowNodeIds.contains(entry.node.id());
   }
 

@@ -56,8 +56,12 @@ public final class Overlay implements FrameRouter {
   private static final long TRANSIT_NANOS = MILLISECONDS.toNanos(150);
 
   /** The traffic of one origin that one relay of its cell takes. It carries all origins' shares. */
-  private static final long BYTES_PER_SECOND_PER_RELAY =
-      Long.getLong("gtflow.relayBytesPerSecond", 512 << 10);
+  private static final long BYTES_PER_SECOND_PER_RELAY = 512 << 10;
+
+  /** A tick's shards pass a relay at once, and commits wait for all of their bytes. */
+  private static final long SHARD_BYTES_PER_SECOND_PER_RELAY = 256 << 10;
+
+  private static final int MIN_SHARD_RELAY_COUNT = Integer.getInteger("gtflow.shardRelayCount", 2);
 
   /** The frames that this node has got from {@code link} in one bundle. */
   private record Arrival(Link link, long sequence) {}
@@ -89,6 +93,7 @@ public final class Overlay implements FrameRouter {
   private final RelaySelector selector;
   private final LocalOutput localOutput = new LocalOutput();
   private final RateMeter lightRate = new RateMeter();
+  private final RateMeter shardRate = new RateMeter();
   private final RateMeter bulkRate = new RateMeter();
   private final long localStartId;
   private final Counter deliveryCounter;
@@ -154,7 +159,7 @@ public final class Overlay implements FrameRouter {
             localStartId,
             target.startId,
             /* isMulticast= */ false,
-            selectColumn(target, rate),
+            selectColumn(target, rate / BYTES_PER_SECOND_PER_RELAY),
             service,
             RoutedFrame.UPLINK,
             parts),
@@ -181,7 +186,12 @@ public final class Overlay implements FrameRouter {
     MulticastBuilder builder =
         new MulticastBuilder(
             localStartId, service, prefix, frame -> forwardMulticast(frame, local, null));
-    long nowNanos = loop.nowNanos();
+    RateMeter meter = isUrgent ? lightRate : shardRate;
+    long rate = meter.getBytesPerSecond(loop.nowNanos());
+    long load =
+        isUrgent
+            ? rate / BYTES_PER_SECOND_PER_RELAY
+            : Math.max(MIN_SHARD_RELAY_COUNT / 2, rate / SHARD_BYTES_PER_SECOND_PER_RELAY);
     for (int index = 0; index < addresses.size(); index++) {
       Entry target = cells.findEntry(addresses.get(index));
       // This node's own shard takes the relay too, and so shares the sync of the others.
@@ -192,8 +202,7 @@ public final class Overlay implements FrameRouter {
       }
       Bytes suffix = suffixes.apply(index);
       if (suffix.length() <= MAX_FRAME_BYTES) {
-        RateMeter meter = suffix.length() <= MAX_LIGHT_FRAME_BYTES ? lightRate : bulkRate;
-        builder.addTarget(target, selectColumn(target, meter.getBytesPerSecond(nowNanos)), suffix);
+        builder.addTarget(target, selectColumn(target, load), suffix);
         meter.addBytes(suffix.length());
         takenMask.set(index);
       }
@@ -217,7 +226,9 @@ public final class Overlay implements FrameRouter {
     if (local == null || target == null) {
       return 0;
     }
-    int column = selectColumn(target, bulkRate.getBytesPerSecond(loop.nowNanos()));
+    int column =
+        selectColumn(
+            target, bulkRate.getBytesPerSecond(loop.nowNanos()) / BYTES_PER_SECOND_PER_RELAY);
     Entry relay = selector.findRelay(cells, local.cell, column, local, /* isSecondary= */ false);
     return relay == null || relay == target ? 0 : links.getSocketQueueBytes(relay.node);
   }
@@ -255,10 +266,13 @@ public final class Overlay implements FrameRouter {
     routeFrames(bundle.frames(), localStartId, 1, new Arrival(link, bundle.sequence()));
   }
 
-  /** Returns the index, within each cell on the way, of the server that relays a frame. */
-  private static int selectColumn(Entry target, long sentBytesPerSecond) {
+  /**
+   * Returns the index, within each cell on the way, of the server that relays a frame. {@code load}
+   * is the number of relays that the origin's traffic fills, rounded down.
+   */
+  private static int selectColumn(Entry target, long load) {
     // With powers of two, origins at different rates still share most relays.
-    long relayCount = Long.highestOneBit(2 * (sentBytesPerSecond / BYTES_PER_SECOND_PER_RELAY) + 1);
+    long relayCount = Long.highestOneBit(2 * load + 1);
     return (int) (target.column & (relayCount - 1));
   }
 
@@ -425,27 +439,38 @@ public final class Overlay implements FrameRouter {
     }
   }
 
-  /** Connects the links of both routes, and those between them, which replace a failed relay. */
+  /**
+   * Connects the links of both routes, those between them, which replace a failed relay, and those
+   * of the two servers that would succeed the relays.
+   */
   private void openStandbyLinks() {
     isStandbyScheduled = false;
     Entry local = cells.findRunningEntry(localStartId);
     if (local == null || !cells.isSparse()) {
       return;
     }
-    boolean isRelay = listFirstRelays(local.cell).contains(local);
-    for (int cell = 0; cell < cells.getCellCount(); cell++) {
-      if (isRelay || cell == local.cell) {
-        for (Entry relay : listFirstRelays(cell)) {
-          if (relay != local && !links.isConnected(relay.node)) {
-            links.getLink(relay).sendProbe();
-          }
+    List<Entry> candidates = listFirstRelays(local.cell, RelaySelector.CANDIDATE_COUNT);
+    candidates.forEach(relay -> openLink(relay, local));
+    int rank = candidates.indexOf(local);
+    for (int cell = 0; rank >= 0 && cell < cells.getCellCount(); cell++) {
+      List<Entry> relays = listFirstRelays(cell, RelaySelector.STANDBY_COLUMN_COUNT);
+      for (Entry relay : relays) {
+        // A successor needs only the relays of its own column.
+        if (rank < RelaySelector.STANDBY_COLUMN_COUNT || relay.column % 2 == local.column % 2) {
+          openLink(relay, local);
         }
       }
     }
   }
 
-  private List<Entry> listFirstRelays(int cell) {
+  private void openLink(Entry neighbor, Entry local) {
+    if (neighbor != local && !links.isConnected(neighbor.node)) {
+      links.getLink(neighbor).sendProbe();
+    }
+  }
+
+  private List<Entry> listFirstRelays(int cell, int maxCount) {
     List<Entry> relays = cells.listRelays(cell, 0);
-    return relays.subList(0, Math.min(2, relays.size()));
+    return relays.subList(0, Math.min(maxCount, relays.size()));
   }
 }

@@ -8,7 +8,10 @@ import org.jspecify.annotations.Nullable;
 /** Chooses among a cell's relays by the health of this node's links to them. */
 final class RelaySelector {
   /** The relays of both routes, and two that replace them while they are unproven or avoided. */
-  private static final int CANDIDATE_COUNT = 4;
+  static final int CANDIDATE_COUNT = 4;
+
+  /** The first relays of these columns are those of both routes. */
+  static final int STANDBY_COLUMN_COUNT = 2;
 
   private final LinkTable links;
 
@@ -57,9 +60,10 @@ final class RelaySelector {
     return isSecondary && secondOther != null ? secondOther : firstOther;
   }
 
-  /** Only column 0 has standby links. A substitute in another would need new connections too. */
+  /** Only two columns have standby links. A substitute in another needs new connections too. */
   private static boolean isReliable(@Nullable Link link, int column) {
-    return link == null ? column != 0 : !link.isAvoided() && (link.isProven() || column != 0);
+    boolean hasStandby = column < STANDBY_COLUMN_COUNT;
+    return link == null ? !hasStandby : !link.isAvoided() && (link.isProven() || !hasStandby);
   }
 
   /** Returns the next prompt relay after {@code local}, since earlier ones may have failed. */

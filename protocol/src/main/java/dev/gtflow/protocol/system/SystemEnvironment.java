@@ -33,6 +33,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SystemEnvironment.class);
 
   /** Keyed state may take 40% of the heap, and the collector needs the rest. */
+  private final StealMeter stealMeter = new StealMeter(Path.of("/proc/stat"));
+
   private final MemoryBudget memoryBudget = new MemoryBudget(Runtime.getRuntime().maxMemory() / 4);
 
   private final SecureRandom seedSource = new SecureRandom();
@@ -157,6 +159,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     return (int)
         Math.max(
             0, 100 * ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad());
+  }
+
+  @Override
+  public int sampleStealPercent() {
+    return stealMeter.samplePercent(System.nanoTime());
   }
 
   @Override
