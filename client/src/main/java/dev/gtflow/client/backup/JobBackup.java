@@ -3,6 +3,7 @@ package dev.gtflow.client.backup;
 import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.backup.BackupMessages;
+import dev.gtflow.protocol.backup.BackupMessages.LogPin;
 import dev.gtflow.protocol.backup.JobCut;
 import dev.gtflow.protocol.backup.LogRange;
 import dev.gtflow.protocol.cluster.JobInfo;
@@ -16,7 +17,7 @@ import dev.gtflow.protocol.wire.WireFormat;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** One backup: it takes a cut, copies its logs while it pins them, and writes the manifest. */
 final class JobBackup {
@@ -35,7 +37,10 @@ final class JobBackup {
   private final long jobId;
   private final long pinId;
   private final Map<LogId, NavigableMap<Long, BackupManifest.Chunk>> storedChunks = new HashMap<>();
-  private final Set<LogId> pinnedLogs = new LinkedHashSet<>();
+
+  /** For each log that is not copied yet, the first entry that is still needed. */
+  private final Map<LogId, LongSupplier> pinnedLogs = new LinkedHashMap<>();
+
   private Cancellable pinTimer = Cancellable.NONE;
   private int cutCount;
   private long copiedBytes;
@@ -72,7 +77,7 @@ final class JobBackup {
   }
 
   private CompletableFuture<BackupClient.Result> copyWhilePinned(JobCut cut, long sequence) {
-    cut.logs().forEach(range -> pinnedLogs.add(range.log()));
+    cut.logs().forEach(range -> pinnedLogs.put(range.log(), range::firstIndex));
     schedulePins();
     CompletableFuture<BackupClient.Result> result = copyCut(cut, sequence);
     return result
@@ -108,9 +113,8 @@ final class JobBackup {
 
   private CompletableFuture<BackupClient.Result> copyCutAfter(
       Optional<BackupManifest> latest, JobCut cut, long sequence) {
-    // A pinned checkpoint log grows and lengthens a failover, so those are copied first.
     List<LogRange> ranges =
-        cut.logs().stream().sorted(Comparator.comparing(range -> range.log().kind())).toList();
+        cut.logs().stream().sorted(Comparator.comparingInt(JobBackup::computeCopyOrder)).toList();
     return latest
         .map(manifest -> continueAfter(manifest, cut))
         .orElseGet(() -> CompletableFuture.completedFuture(null))
@@ -196,11 +200,24 @@ final class JobBackup {
     }
   }
 
+  /**
+   * A pinned checkpoint log grows and lengthens a failover, so those are copied first. Merges
+   * rewrite the logs of runs far faster than a sink grows, and a short log is soon released.
+   */
+  private static int computeCopyOrder(LogRange range) {
+    return switch (range.log().kind()) {
+      case CHECKPOINT -> -1;
+      case STATE -> (int) Math.min(Integer.MAX_VALUE - 1, range.endIndex() - range.firstIndex());
+      case OUTPUT -> Integer.MAX_VALUE;
+    };
+  }
+
   private CompletableFuture<?> copyLog(LogRange range) {
-    return new LogBackup(
-            transfer, pinId, range, getChunks(range.log()), byteCount -> copiedBytes += byteCount)
-        .start()
-        .thenRun(() -> pinnedLogs.remove(range.log()));
+    LogBackup backup =
+        new LogBackup(
+            transfer, pinId, range, getChunks(range.log()), byteCount -> copiedBytes += byteCount);
+    pinnedLogs.put(range.log(), backup::getNextIndex);
+    return backup.start().thenRun(() -> pinnedLogs.remove(range.log()));
   }
 
   private NavigableMap<Long, BackupManifest.Chunk> getChunks(LogId log) {
@@ -222,7 +239,12 @@ final class JobBackup {
     return transfer
         .callAnyServer(
             PIN_REQUEST_TIMEOUT,
-            new BackupMessages.PinLogs(jobId, pinId, List.copyOf(pinnedLogs)),
+            new BackupMessages.PinLogs(
+                jobId,
+                pinId,
+                pinnedLogs.entrySet().stream()
+                    .map(pin -> new LogPin(pin.getKey(), pin.getValue().getAsLong()))
+                    .toList()),
             BackupMessages.Done.class)
         .handle((done, failure) -> true);
   }

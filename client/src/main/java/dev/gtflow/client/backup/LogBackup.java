@@ -39,6 +39,11 @@ final class LogBackup {
     nextIndex = range.firstIndex();
   }
 
+  /** Returns the first entry that may still be read. */
+  long getNextIndex() {
+    return nextIndex;
+  }
+
   CompletableFuture<?> start() {
     chunksByFirstIndex
         .values()

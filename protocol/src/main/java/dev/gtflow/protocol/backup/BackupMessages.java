@@ -28,9 +28,12 @@ public final class BackupMessages {
   @MessageType(id = 600)
   public record CutJob(long jobId, long pinId) implements Message {}
 
-  /** Asks any server to keep {@code logs} from being trimmed, and to unpin the job's other logs. */
+  /** The entries of a log from {@code firstIndex} on, which a backup has yet to copy. */
+  public record LogPin(LogId log, long firstIndex) {}
+
+  /** Asks any server to keep {@code pins} from being trimmed, and to unpin the job's other logs. */
   @MessageType(id = 601)
-  public record PinLogs(long jobId, long pinId, List<LogId> logs) implements Message {}
+  public record PinLogs(long jobId, long pinId, List<LogPin> pins) implements Message {}
 
   /** The response to a request without a result. */
   public record Done() {}

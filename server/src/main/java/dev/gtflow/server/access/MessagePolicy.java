@@ -147,7 +147,7 @@ public final class MessagePolicy {
         BackupMessages.PinLogs.class,
         (caller, request) -> {
           requireManager(caller, request.jobId());
-          request.logs().forEach(log -> requireManager(caller, log.task().jobId()));
+          request.pins().forEach(pin -> requireManager(caller, pin.log().task().jobId()));
         });
     addRule(
         ChangeJob.class,

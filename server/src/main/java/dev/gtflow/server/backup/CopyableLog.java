@@ -8,14 +8,14 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** A log whose trims and completions a backup can defer. Main loop only. */
 final class CopyableLog implements Log {
   private final Log log;
   private final long epoch;
-  private final BooleanSupplier isPinned;
+  private final LongSupplier pinnedIndex;
   private final Consumer<CopyableLog> onClosed;
 
   /** The results of the last appends, which have not been completed yet. */
@@ -28,10 +28,10 @@ final class CopyableLog implements Log {
   private long trimIndex;
   private boolean isClosed;
 
-  CopyableLog(Log log, long epoch, BooleanSupplier isPinned, Consumer<CopyableLog> onClosed) {
+  CopyableLog(Log log, long epoch, LongSupplier pinnedIndex, Consumer<CopyableLog> onClosed) {
     this.log = log;
     this.epoch = epoch;
-    this.isPinned = isPinned;
+    this.pinnedIndex = pinnedIndex;
     this.onClosed = onClosed;
     trimIndex = log.getFirstIndex();
   }
@@ -68,7 +68,7 @@ final class CopyableLog implements Log {
   @Override
   public void trim(long index) {
     trimIndex = Math.max(trimIndex, index);
-    trimUnlessPinned();
+    trimUnpinnedEntries();
   }
 
   @Override
@@ -102,10 +102,11 @@ final class CopyableLog implements Log {
     return epoch;
   }
 
-  /** A pin defers a trim as a whole, since a checkpoint log may start only at a snapshot pass. */
-  void trimUnlessPinned() {
-    if (!isPinned.getAsBoolean()) {
-      log.trim(trimIndex);
+  /** Trims as far as the task and the pins allow. */
+  void trimUnpinnedEntries() {
+    long index = pinnedIndex.getAsLong();
+    if (index > 0) {
+      log.trim(Math.min(trimIndex, index));
     }
   }
 

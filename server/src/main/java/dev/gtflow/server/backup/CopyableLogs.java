@@ -2,6 +2,7 @@ package dev.gtflow.server.backup;
 
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.backup.BackupMessages;
+import dev.gtflow.protocol.backup.BackupMessages.LogPin;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
@@ -11,18 +12,16 @@ import dev.gtflow.storage.RangeReader;
 import dev.gtflow.storage.log.StripedLogService;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * The log service of a node's tasks. It lets backups find and pin the open logs. Main loop only.
  */
 public final class CopyableLogs implements LogService {
-  private record Pin(Set<LogId> logs, Cancellable expiry) {}
+  private record Pin(Map<LogId, Long> firstIndexes, Cancellable expiry) {}
 
   private final EventLoop loop;
   private final StripedLogService service;
@@ -77,7 +76,10 @@ public final class CopyableLogs implements LogService {
             opened -> {
               CopyableLog log =
                   new CopyableLog(
-                      opened, epoch, () -> isPinned(id), closed -> openLogs.remove(id, closed));
+                      opened,
+                      epoch,
+                      () -> getPinnedIndex(id),
+                      closed -> openLogs.remove(id, closed));
               openLogs.put(id, log);
               return log;
             });
@@ -90,16 +92,25 @@ public final class CopyableLogs implements LogService {
   }
 
   /** Replaces the logs that {@code pinId} keeps from being trimmed. */
-  void pinLogs(long pinId, List<LogId> logs) {
+  void pinLogs(long pinId, List<LogPin> pins) {
     Pin previous = pinsById.remove(pinId);
-    if (!logs.isEmpty()) {
+    if (!pins.isEmpty()) {
       Cancellable expiry =
           loop.schedule(BackupMessages.PIN_TIMEOUT.toNanos(), () -> pinLogs(pinId, List.of()));
-      pinsById.put(pinId, new Pin(new LinkedHashSet<>(logs), expiry));
+      Map<LogId, Long> firstIndexes = new LinkedHashMap<>();
+      // A checkpoint log may start only at a snapshot pass, and a sink's only at a block.
+      pins.forEach(
+          pin ->
+              firstIndexes.put(
+                  pin.log(), pin.log().kind() == LogId.Kind.STATE ? pin.firstIndex() : 0));
+      pinsById.put(pinId, new Pin(firstIndexes, expiry));
     }
     if (previous != null) {
       previous.expiry().cancel();
-      previous.logs().forEach(id -> findLog(id).ifPresent(CopyableLog::trimUnlessPinned));
+      previous
+          .firstIndexes()
+          .keySet()
+          .forEach(id -> findLog(id).ifPresent(CopyableLog::trimUnpinnedEntries));
     }
   }
 
@@ -109,7 +120,14 @@ public final class CopyableLogs implements LogService {
 
   @Override
   public boolean isPinned(LogId id) {
-    return !pinsById.isEmpty()
-        && pinsById.values().stream().anyMatch(pin -> pin.logs().contains(id));
+    return getPinnedIndex(id) < Long.MAX_VALUE;
+  }
+
+  private long getPinnedIndex(LogId id) {
+    long index = Long.MAX_VALUE;
+    for (Pin pin : pinsById.values()) {
+      index = Math.min(index, pin.firstIndexes().getOrDefault(id, Long.MAX_VALUE));
+    }
+    return index;
   }
 }

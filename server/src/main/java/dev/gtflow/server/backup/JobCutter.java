@@ -9,13 +9,13 @@ import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.backup.BackupMessages;
+import dev.gtflow.protocol.backup.BackupMessages.LogPin;
 import dev.gtflow.protocol.backup.JobCut;
 import dev.gtflow.protocol.backup.LogRange;
 import dev.gtflow.protocol.cluster.ClockReading;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
-import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
@@ -79,22 +79,22 @@ final class JobCutter {
   }
 
   void forwardPins(BackupMessages.PinLogs request) {
-    Map<TaskId, List<LogId>> logsByTask =
-        request.logs().stream().collect(Collectors.groupingBy(LogId::task));
-    Map<Peer, List<LogId>> logsByOwner = new LinkedHashMap<>();
+    Map<TaskId, List<LogPin>> pinsByTask =
+        request.pins().stream().collect(Collectors.groupingBy(pin -> pin.log().task()));
+    Map<Peer, List<LogPin>> pinsByOwner = new LinkedHashMap<>();
     for (TaskId task :
         cluster.findJob(request.jobId()).map(JobInfo::listTasksWithLogs).orElse(List.of())) {
       cluster
           .findOwnerAddress(task)
           .ifPresent(
               owner ->
-                  logsByOwner
+                  pinsByOwner
                       .computeIfAbsent(owner, unused -> new ArrayList<>())
-                      .addAll(logsByTask.getOrDefault(task, List.of())));
+                      .addAll(pinsByTask.getOrDefault(task, List.of())));
     }
-    logsByOwner.forEach(
-        (owner, logs) ->
-            services.messenger().send(owner, new LogExporter.PinLocalLogs(request.pinId(), logs)));
+    pinsByOwner.forEach(
+        (owner, pins) ->
+            services.messenger().send(owner, new LogExporter.PinLocalLogs(request.pinId(), pins)));
   }
 
   /** A first round holds nothing. It measures the round trip, and finds an owner that is down. */

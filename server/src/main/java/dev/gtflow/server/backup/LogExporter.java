@@ -2,6 +2,7 @@ package dev.gtflow.server.backup;
 
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.backup.BackupMessages;
+import dev.gtflow.protocol.backup.BackupMessages.LogPin;
 import dev.gtflow.protocol.backup.LogRange;
 import dev.gtflow.protocol.cluster.LogCatalog;
 import dev.gtflow.protocol.cluster.LogId;
@@ -41,7 +42,7 @@ final class LogExporter {
 
   /** This node's part of {@link BackupMessages.PinLogs}. */
   @MessageType(id = 609)
-  record PinLocalLogs(long pinId, List<LogId> logs) implements Message {}
+  record PinLocalLogs(long pinId, List<LogPin> pins) implements Message {}
 
   private record Hold(List<CopyableLog> logs, List<Cancellable> releases) {}
 
@@ -68,7 +69,7 @@ final class LogExporter {
     messenger.subscribe(
         PinLocalLogs.class,
         Permission.NODE,
-        (peer, request) -> logs.pinLogs(request.pinId(), request.logs()));
+        (peer, request) -> logs.pinLogs(request.pinId(), request.pins()));
     messenger.serve(
         BackupMessages.ReadLog.class,
         Permission.ADMIN,
@@ -78,7 +79,7 @@ final class LogExporter {
   private HeldLogs holdLogs(HoldLogs request) {
     List<LogId> ids = listLogs(request.tasks());
     List<CopyableLog> openLogs = ids.stream().map(logs::getLog).toList();
-    logs.pinLogs(request.pinId(), ids);
+    logs.pinLogs(request.pinId(), ids.stream().map(id -> new LogPin(id, 0)).toList());
     long holdId = random.nextLong();
     holdsById.put(
         holdId, new Hold(openLogs, openLogs.stream().map(CopyableLog::holdAppends).toList()));
