@@ -20,10 +20,22 @@ final class StepSizer {
   private static final int LOW_RATE_RECORD_COUNT = 8;
   private static final int HIGH_RATE_RECORD_COUNT = 64;
 
+  /**
+   * A step waits for the disk once for all its keys, so steps are longer while keys are missing.
+   */
+  private static final int LOADING_RECORD_COUNT = 512;
+
+  private static final int LOADING_STEP_COUNT = 8;
+
   /** Follows the speed of the job's code, which is unknown at first. */
   private int speedLimit = 1;
 
   private int rateLimit = HIGH_RATE_RECORD_COUNT;
+
+  /** How many more steps may be long without a further miss. */
+  private int loadingStepCount;
+
+  private long missCount;
   private long windowStartNanos;
   private long windowRecordCount;
 
@@ -44,7 +56,15 @@ final class StepSizer {
   }
 
   int getStepRecordCount() {
-    return Math.min(speedLimit, rateLimit);
+    boolean isLoading = loadingStepCount > 0 && rateLimit == HIGH_RATE_RECORD_COUNT;
+    return Math.min(speedLimit, isLoading ? LOADING_RECORD_COUNT : rateLimit);
+  }
+
+  /** Takes the count of all keys that the task has looked up in its runs. */
+  void recordMisses(long totalCount) {
+    loadingStepCount =
+        totalCount > missCount ? LOADING_STEP_COUNT : Math.max(0, loadingStepCount - 1);
+    missCount = totalCount;
   }
 
   void recordStep(int recordCount, long elapsedNanos) {
@@ -52,7 +72,7 @@ final class StepSizer {
     if (elapsedNanos > TARGET_DURATION_NANOS) {
       speedLimit = (int) Math.max(1, recordCount * TARGET_DURATION_NANOS / elapsedNanos);
     } else if (recordCount >= speedLimit && elapsedNanos < TARGET_DURATION_NANOS / 2) {
-      speedLimit = Math.min(HIGH_RATE_RECORD_COUNT, 2 * recordCount);
+      speedLimit = Math.min(LOADING_RECORD_COUNT, 2 * recordCount);
     }
   }
 }
