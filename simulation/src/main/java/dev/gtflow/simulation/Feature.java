@@ -18,6 +18,8 @@ enum Feature {
   KEY_EVICTION("runtime.state.KeyEvictor#evictKeys"),
   RUN_COMPACTION("runtime.run.compaction.Compaction#finishRun"),
   BLOCKING_READ("runtime.task.RunPort#await"),
+  DIRECT_READ("storage.log.DirectRangeReader#endRead"),
+  APPENDED_ENTRIES("runtime.collection.AppendedEntries#readUpdate"),
   COLLECTION_FLUSH("runtime.collection.LargeCollection#flushEntries"),
   TIMER_INDEX_READ("runtime.state.TimerIndex#consumeEntries"),
   RUN_IMPORT("runtime.state.RunImport#importEntries"),

@@ -7,8 +7,10 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.SimulatedDisk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,32 @@ class RangeReadTest {
     cluster.simulator.getNetwork().isolate(getMember(0).getPeer());
 
     assertThat(readRange(getMember(0), 3, 100, false)).isEqualTo(entry.slice(3, 100));
+  }
+
+  @Test
+  void readsOnTheCallersThreadOnlyWhatThisServerHas() {
+    readRange(getMember(1), 12_000, 1, false);
+
+    assertThat(readDirectly(getMember(1), 12_000, () -> {})).contains(entry.slice(12_000, 100));
+    assertThat(readDirectly(getMember(1), 9_950, () -> {})).isEmpty();
+    assertThat(readDirectly(getMember(1), 3, () -> {})).isEmpty();
+  }
+
+  @Test
+  void reportsADirectReadThatHangsAndRefusesFurtherOnes() {
+    TestServer member = getMember(0);
+    readRange(member, 3, 1, false);
+    member.getDisk().hangFor(Duration.ofSeconds(20));
+    List<Long> stallNanos = new ArrayList<>();
+    long startNanos = cluster.simulator.nowNanos();
+
+    readDirectly(member, 3, () -> stallNanos.add(cluster.simulator.nowNanos() - startNanos));
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(stallNanos).singleElement().matches(nanos -> nanos < 4_000_000_000L);
+    assertThat(readDirectly(member, 3, () -> {})).isEmpty();
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+    assertThat(readDirectly(member, 3, () -> {})).contains(entry.slice(3, 100));
   }
 
   @Test
@@ -196,6 +224,15 @@ class RangeReadTest {
             () -> false,
             result::complete);
     return cluster.awaitResult(result).get(0);
+  }
+
+  private Optional<Bytes> readDirectly(TestServer reader, int offset, Runnable onStall) {
+    EntryRange range = new EntryRange(LOG_ID, 0, ENTRY_BYTES, offset, 100);
+    RangeReader ranges = reader.getStorage().getLogService().getRangeReader();
+    return cluster.awaitResult(
+        CompletableFuture.supplyAsync(
+            () -> Optional.ofNullable(ranges.tryReadLocalRange(range, 1, onStall)),
+            reader.getProcess().createLoop("task")));
   }
 
   private static long countReadBytes(TestServer server) {

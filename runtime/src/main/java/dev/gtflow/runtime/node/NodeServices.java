@@ -49,8 +49,7 @@ public record NodeServices(
         new ChannelMemory(environment.getMemoryBudget(), cluster),
         new RunServices(
             environment,
-            (ranges, isVerified, isCancelled, callback) ->
-                logService.getRangeReader().readRanges(ranges, isVerified, isCancelled, callback),
+            logService.getRangeReader(),
             Runtime.getRuntime().maxMemory() / PAGE_CACHE_DIVISOR));
   }
 

@@ -18,6 +18,7 @@ import dev.gtflow.runtime.run.manifest.RunLocation.Logged;
 import dev.gtflow.runtime.run.read.EntryCursor;
 import dev.gtflow.runtime.run.read.ExpiryTimes;
 import dev.gtflow.runtime.run.read.Lookup;
+import dev.gtflow.runtime.run.read.ReadWaiter;
 import dev.gtflow.runtime.run.read.Run;
 import dev.gtflow.runtime.run.read.RunReader;
 import dev.gtflow.runtime.run.read.RunReference;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +67,7 @@ public final class RunStore {
         new RunReader(
             services.fetcher(),
             services.pageCache(),
-            this::awaitRead,
+            new TimedWaiter(),
             expiryTimes,
             context.settings().pageBytes(),
             context.settings().chunkBytes());
@@ -349,10 +351,22 @@ public final class RunStore {
     isBacklogged = maintenance.hasFlushBacklog() || policy.isBacklogged(maintenance.getInventory());
   }
 
-  private void awaitRead(CompletableFuture<?> read) {
-    long startNanos = context.loop().nowNanos();
-    context.waiter().await(read);
-    waitCount++;
-    waitNanos += context.loop().nowNanos() - startNanos;
+  /** Every wait of a look-up starts with {@link #runRead}, which therefore counts it. */
+  private final class TimedWaiter implements ReadWaiter {
+    @Override
+    public void await(CompletableFuture<?> read) {
+      long startNanos = context.loop().nowNanos();
+      context.waiter().await(read);
+      waitNanos += context.loop().nowNanos() - startNanos;
+    }
+
+    @Override
+    public <T> T runRead(Function<Runnable, T> read) {
+      long startNanos = context.loop().nowNanos();
+      T result = context.waiter().runRead(read);
+      waitCount++;
+      waitNanos += context.loop().nowNanos() - startNanos;
+      return result;
+    }
   }
 }

@@ -10,6 +10,7 @@ import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.StateMemory;
 import dev.gtflow.storage.Log;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Connects the runs of a task's keyed state to its logs and its loop. */
 record RunPort(NodeServices services, HostPort host, TaskLoop loop, TaskMonitor monitor)
@@ -49,6 +50,23 @@ record RunPort(NodeServices services, HostPort host, TaskLoop loop, TaskMonitor 
       loop.awaitCompletion(read);
     } finally {
       monitor.endStateRead(loop.nowNanos());
+    }
+  }
+
+  @Override
+  public <T> T runRead(Function<Runnable, T> read) {
+    monitor.beginStateRead(loop.nowNanos());
+    try {
+      return read.apply(this::reportStalledDisk);
+    } finally {
+      monitor.endStateRead(loop.nowNanos());
+    }
+  }
+
+  /** Runs on the main loop. The thread cannot leave its read, so another node must continue. */
+  private void reportStalledDisk() {
+    if (!loop.isClosed()) {
+      host.reportFailure(/* isNodeFault= */ true, () -> {});
     }
   }
 }

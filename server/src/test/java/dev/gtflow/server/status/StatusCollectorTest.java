@@ -40,7 +40,7 @@ class StatusCollectorTest {
             createView(ownerCount),
             createStub(
                 FailureReporter.class, (proxy, method, arguments) -> reportedIds.add(arguments[0])),
-            createStub(LogService.class, InvocationHandler::invokeDefault),
+            createStub(LogService.class, (proxy, method, arguments) -> null),
             new Metrics(),
             process::getWallClockMillis);
     StatusCollector collector =

@@ -19,8 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads ranges of the shards of state logs, unverified. It has threads of its own, which start when
- * the disk needs the depth. No read waits for a sync, and since no job code runs on them, no
- * interrupt closes their files. Thread-safe.
+ * the disk needs the depth. No read waits for a sync. Thread-safe.
  */
 public final class ExtentRangeReader {
   /** The result for a shard that is missing or unreadable. It belongs to no member. */
@@ -52,7 +51,7 @@ public final class ExtentRangeReader {
   private final Counter byteCounter;
   private int loopCount;
 
-  private long meanPageNanos;
+  private volatile long meanPageNanos;
 
   public ExtentRangeReader(Environment environment, Metrics metrics) {
     this.environment = environment;
@@ -66,6 +65,24 @@ public final class ExtentRangeReader {
     if (!tryEnqueue(ranges, callback)) {
       IntStream.range(0, ranges.size()).forEach(i -> callback.accept(MISSING_SHARD, i));
     }
+  }
+
+  /** Reads on the caller's thread. */
+  public Shard readPage(ShardRange range) {
+    long startNanos = environment.getMainLoop().nowNanos();
+    Shard shard = readRange(range);
+    recordPageNanos(environment.getMainLoop().nowNanos() - startNanos);
+    return shard;
+  }
+
+  /** Returns whether the page cache has served most recent reads. */
+  public boolean arePagesCached() {
+    return meanPageNanos <= CACHED_READ_NANOS;
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // A lost sample does no harm.
+  private void recordPageNanos(long pageNanos) {
+    meanPageNanos += (Math.min(pageNanos, 8 * CACHED_READ_NANOS) - meanPageNanos) / 8;
   }
 
   private synchronized boolean tryEnqueue(List<ShardRange> ranges, ObjIntConsumer<Shard> callback) {
@@ -114,9 +131,9 @@ public final class ExtentRangeReader {
   /** {@code pageNanos} is the duration of the loop's last read, or negative if that was no page. */
   private synchronized @Nullable Read takeRead(EventLoop loop, long pageNanos) {
     if (pageNanos >= 0) {
-      meanPageNanos += (Math.min(pageNanos, 8 * CACHED_READ_NANOS) - meanPageNanos) / 8;
+      recordPageNanos(pageNanos);
     }
-    boolean isSlow = pageReads.isEmpty() || meanPageNanos > CACHED_READ_NANOS;
+    boolean isSlow = pageReads.isEmpty() || !arePagesCached();
     Read read = pageReads.isEmpty() ? bulkReads.poll() : pageReads.poll();
     if (read == null) {
       idleLoops.push(loop);

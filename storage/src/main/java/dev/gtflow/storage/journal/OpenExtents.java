@@ -5,6 +5,7 @@ import dev.gtflow.protocol.cluster.SegmentId;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +46,12 @@ final class OpenExtents {
   Optional<Shard> readRange(ShardRange range) throws IOException {
     Key key = new Key(range.segment(), ExtentFile.getRange(range.index()).start());
     ExtentFile cached = files.get(key);
-    Optional<Shard> shard = cached == null ? Optional.empty() : cached.readRange(range);
+    Optional<Shard> shard = Optional.empty();
+    try {
+      shard = cached == null ? shard : cached.readRange(range);
+    } catch (ClosedChannelException e) {
+      // It was retired, or another reader was interrupted. It is opened again below.
+    }
     if (shard.isPresent()) {
       return shard;
     }

@@ -85,6 +85,7 @@ final class StripedRangeReader implements RangeReader {
 
   private final LogContext context;
   private final ExtentRangeReader localReader;
+  private final DirectRangeReader directReader;
   private final Function<LogId, List<Segment>> segmentLists;
   private final Deque<Deadline> deadlines = new ArrayDeque<>();
   private final Map<String, Long> slowEndNanosByNode = new HashMap<>();
@@ -98,6 +99,8 @@ final class StripedRangeReader implements RangeReader {
       Function<LogId, List<Segment>> segmentLists) {
     this.context = context;
     this.localReader = localReader;
+    directReader =
+        new DirectRangeReader(context.loop(), context.view().getLocalNodeId(), localReader);
     this.segmentLists = segmentLists;
     rebuildCounter =
         context
@@ -133,6 +136,11 @@ final class StripedRangeReader implements RangeReader {
     deadlines.add(new Deadline(request, tick + HEDGE_TICK_COUNT));
   }
 
+  @Override
+  public @Nullable Bytes tryReadLocalRange(EntryRange range, int pendingCount, Runnable onStall) {
+    return directReader.tryReadRange(range, pendingCount, onStall);
+  }
+
   Optional<String> findStallCause(LogId log) {
     return context.loop().nowNanos() < stallEndNanosByLog.getOrDefault(log, 0L)
         ? Optional.of("a page of state has too few readable shards; waiting for servers to return")
@@ -141,6 +149,11 @@ final class StripedRangeReader implements RangeReader {
 
   private @Nullable Segment findSegment(EntryRange range) {
     List<Segment> segments = segmentLists.apply(range.log());
+    directReader.setSegments(range.log(), segments);
+    return findSegment(segments, range);
+  }
+
+  static @Nullable Segment findSegment(List<Segment> segments, EntryRange range) {
     for (int i = segments.size() - 1; i >= 0; i--) {
       if (segments.get(i).firstIndex() <= range.index()) {
         return segments.get(i);
@@ -251,6 +264,9 @@ final class StripedRangeReader implements RangeReader {
         if (part.askedMember != null && !part.isRebuilding && part.result == null) {
           slowEndNanosByNode.put(
               part.askedMember.nodeId(), context.loop().nowNanos() + SLOW_MEMBER_NANOS);
+          if (isLocal(part.askedMember)) {
+            directReader.markDiskSlow();
+          }
           failOver(part);
         }
       }
@@ -348,7 +364,7 @@ final class StripedRangeReader implements RangeReader {
     callback.accept(results);
   }
 
-  private static ReedSolomon createCode(Segment segment) {
+  static ReedSolomon createCode(Segment segment) {
     return new ReedSolomon(segment.dataShardCount(), segment.members().size());
   }
 }

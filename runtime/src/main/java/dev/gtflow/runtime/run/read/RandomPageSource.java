@@ -84,9 +84,13 @@ final class RandomPageSource extends PageSource {
   void awaitPages(ReadWaiter waiter) {
     List<Span> spans = List.copyOf(missingPages);
     missingPages.clear();
-    CompletableFuture<List<Bytes>> read = fetcher.fetchPages(spans);
-    waiter.await(read);
-    List<Bytes> pages = read.join();
+    List<Bytes> pages = waiter.runRead(onStall -> fetcher.readLocalPages(spans, onStall));
+    if (pages.size() < spans.size()) {
+      CompletableFuture<List<Bytes>> read =
+          fetcher.fetchPages(spans.subList(pages.size(), spans.size()));
+      waiter.await(read);
+      pages.addAll(read.join());
+    }
     loadNumber++;
     readPageCount += spans.size();
     for (int i = 0; i < spans.size(); i++) {

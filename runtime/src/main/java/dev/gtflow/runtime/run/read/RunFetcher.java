@@ -43,6 +43,34 @@ public final class RunFetcher {
     this.reader = reader;
   }
 
+  /**
+   * Reads the first pages from this server's disk, as far as that is faster than {@link
+   * #fetchPages}. It blocks, and returns a mutable list.
+   */
+  List<Bytes> readLocalPages(List<Span> spans, Runnable onStall) {
+    List<Bytes> pages = new ArrayList<>(spans.size());
+    List<EntryRange> ranges = new ArrayList<>(2);
+    for (Span span : spans) {
+      ranges.clear();
+      addRanges(span, ranges);
+      List<Bytes> parts = new ArrayList<>(ranges.size());
+      for (EntryRange range : ranges) {
+        int pendingCount = spans.size() - pages.size() + ranges.size() / 2;
+        Bytes part = reader.tryReadLocalRange(range, pendingCount, onStall);
+        if (part == null) {
+          return pages;
+        }
+        parts.add(part);
+      }
+      Bytes page = parts.size() == 1 ? parts.get(0) : Bytes.concatenate(parts);
+      if (!span.matchesChecksum(page)) {
+        break;
+      }
+      pages.add(page);
+    }
+    return pages;
+  }
+
   /** Reads pages. One with a wrong checksum is read again, from shards that are verified whole. */
   CompletableFuture<List<Bytes>> fetchPages(List<Span> spans) {
     return fetchBytes(spans, false)
