@@ -121,6 +121,10 @@ final class AppendedEntries {
     return lastPosition;
   }
 
+  boolean exceedsBlock() {
+    return !sealedBlocks.isEmpty();
+  }
+
   /** See {@link LargeCollection#prefetch}. */
   long prefetch(int depth) {
     return depth == 0 ? heapBytes + unflushedBytes + openEnd : openBlock[openEnd - 1];
@@ -217,19 +221,34 @@ final class AppendedEntries {
   /** Writes the unlogged entries or, if {@code isFull}, the unflushed ones. */
   void writeUpdate(boolean isFull, Encoder encoder) {
     long byteCount = isFull ? unflushedBytes : unloggedBytes;
+    if (byteCount <= openEnd
+        && BlockCursor.readPosition(openBlock, openEnd - (int) byteCount) >= minPosition) {
+      // The usual case loads no other object.
+      writeRecords(openBlock, openEnd - (int) byteCount, openEnd, encoder);
+    } else {
+      writeBlocks(isFull, encoder);
+    }
+    encoder.writeUnsigned(0);
+    unloggedBytes = 0;
+  }
+
+  private void writeBlocks(boolean isFull, Encoder encoder) {
+    long byteCount = isFull ? unflushedBytes : unloggedBytes;
     int index = findBlockOfLastBytes(byteCount);
     int start = (int) Math.max(0, sumBytesFrom(index) - byteCount);
     if (BlockCursor.readPosition(getBlock(index), start) < minPosition) {
       dropRemovedRecords();
-      writeUpdate(isFull, encoder);
+      writeBlocks(isFull, encoder);
       return;
     }
     for (; index <= sealedBlocks.size(); index++, start = 0) {
-      encoder.writeUnsigned(getBlockEnd(index) - start);
-      encoder.writeRaw(getBlock(index), start, getBlockEnd(index) - start);
+      writeRecords(getBlock(index), start, getBlockEnd(index), encoder);
     }
-    encoder.writeUnsigned(0);
-    unloggedBytes = 0;
+  }
+
+  private static void writeRecords(byte[] block, int start, int end, Encoder encoder) {
+    encoder.writeUnsigned(end - start);
+    encoder.writeRaw(block, start, end - start);
   }
 
   /** Passes all entries to {@code visitor} in order. */

@@ -247,8 +247,7 @@ public final class LargeCollection {
   public void writeUpdate(boolean isFull, Encoder encoder) {
     PositionRanges.writeRanges(
         PositionRanges.addPrefix(unloggedRanges, unloggedPrefixEnd), encoder);
-    unloggedRanges = PositionRanges.NONE;
-    unloggedPrefixEnd = Long.MIN_VALUE;
+    clearUnloggedRanges();
     PositionRanges.writeRanges(isFull ? listUnflushedRanges() : PositionRanges.NONE, encoder);
     AppendedEntries written = appended != null && appended.hasUpdate(isFull) ? appended : null;
     // Within one flush interval, a replay derives the bounds from the range deletions.
@@ -313,7 +312,10 @@ public final class LargeCollection {
 
   /** Returns whether a flush needs {@link #flushEntries}, or a full update can hold everything. */
   public boolean needsOwnEntries(int maxInlineBytes) {
-    return usesRuns() || getEntryBytes() > maxInlineBytes;
+    // Each flush rewrites a head, whereas appending to stored entries neither reads nor rewrites.
+    return usesRuns()
+        || getEntryBytes() > maxInlineBytes
+        || (appended != null && appended.exceedsBlock());
   }
 
   /** Writes the full update that holds after {@link #flushEntries}, which must follow. */
@@ -353,9 +355,10 @@ public final class LargeCollection {
     }
     releaseEmptyPages();
     usesOnlyPages = false;
-    unloggedRanges = PositionRanges.NONE;
-    unflushedRanges = PositionRanges.NONE;
-    unloggedPrefixEnd = Long.MIN_VALUE;
+    clearUnloggedRanges();
+    if (unflushedRanges.length > 0) {
+      unflushedRanges = PositionRanges.NONE;
+    }
     unflushedPrefixEnd = Long.MIN_VALUE;
   }
 
@@ -438,6 +441,14 @@ public final class LargeCollection {
 
   private long getEntryBytes() {
     return pages.getHeapBytes() + (appended == null ? 0 : appended.getHeapBytes());
+  }
+
+  /** Storing a reference, even the same one, makes the next young collection scan this object. */
+  private void clearUnloggedRanges() {
+    if (unloggedRanges.length > 0) {
+      unloggedRanges = PositionRanges.NONE;
+    }
+    unloggedPrefixEnd = Long.MIN_VALUE;
   }
 
   private EntryPages getWritablePages() {

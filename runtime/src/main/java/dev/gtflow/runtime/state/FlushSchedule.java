@@ -24,6 +24,12 @@ final class FlushSchedule {
   /** A successor holds the tail in its memory, beside those of other tasks. */
   private static final int TAIL_DIVISOR = 8;
 
+  /**
+   * A store with most of its node's memory may have this fraction of its size. Each flush rewrites
+   * the heads of all changed keys, so fewer flushes write less.
+   */
+  private static final int LARGE_TAIL_DIVISOR = 3;
+
   private final KeyedStore store;
   private final RunContext context;
   private boolean isDue;
@@ -95,6 +101,8 @@ final class FlushSchedule {
   }
 
   private long getMaxUnflushedBytes() {
-    return store.getNodeMemory().getLimitBytes() / TAIL_DIVISOR;
+    return Math.max(
+        store.getNodeMemory().getLimitBytes() / TAIL_DIVISOR,
+        Math.min(store.getUsedBytes(), store.getNodeMemory().getLimitBytes()) / LARGE_TAIL_DIVISOR);
   }
 }

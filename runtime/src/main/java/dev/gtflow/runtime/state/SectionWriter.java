@@ -138,7 +138,11 @@ final class SectionWriter {
       for (; slot >= 0 && count < batchSlots.length; slot = updatedSlots.nextSetBit(slot + 1)) {
         batchSlots[count++] = slot;
       }
-      loadedBits = columns.prefetchChanges(batchSlots, count);
+      long bits = 0;
+      for (int index = 0; index < count; index++) {
+        bits += table.rows[table.getRowOffset(batchSlots[index])];
+      }
+      loadedBits = bits + columns.prefetchChanges(batchSlots, count);
       for (int index = 0; index < count; index++) {
         writeKey(batchSlots[index]);
       }
@@ -157,7 +161,7 @@ final class SectionWriter {
   }
 
   private void writeKey(int slot) {
-    if (rowDeltas.hasChanges(slot) || columns.hasCellChanges(slot)) {
+    if (columns.hasCellChanges(slot) || hasRowChanges(slot)) {
       // A restore loads the shared key, which may be large, before the tail.
       writeKeyUpdate(
           slot, !loggedSlots.contains(slot) && !table.getKey(slot).equals(SharedColumn.KEY));
@@ -168,6 +172,11 @@ final class SectionWriter {
       boundSlots.remove(slot);
       cache.releaseEmptySlot(slot);
     }
+  }
+
+  /** Follows {@link #writeRowDeltas}, which has written those of the bound slots. */
+  private boolean hasRowChanges(int slot) {
+    return !boundSlots.contains(slot) && rowDeltas.hasChanges(slot);
   }
 
   private void writeRowDeltas() {
@@ -207,7 +216,7 @@ final class SectionWriter {
   }
 
   private void writeKeyUpdate(int slot, boolean isFull) {
-    boolean bindsSlot = !columns.rowColumns.isEmpty() && (isFull || rowDeltas.hasChanges(slot));
+    boolean bindsSlot = !columns.rowColumns.isEmpty() && (isFull || hasRowChanges(slot));
 
     Codecs.TEXT.write(encoder, table.getKey(slot));
     encoder.writeUnsigned(bindsSlot ? slot + 1 : 0);

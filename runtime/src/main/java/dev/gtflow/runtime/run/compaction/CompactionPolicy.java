@@ -21,15 +21,15 @@ import java.util.stream.IntStream;
  */
 public final class CompactionPolicy {
   /** Upper levels may reach this fraction of the base before sweeps start. */
-  private static final double UPPER_RATIO = 0.3;
+  private static final double UPPER_RATIO = 0.4;
 
   /** Above this fraction, sweeps are no longer paced. */
-  private static final double URGENT_UPPER_RATIO = 0.5;
+  private static final double URGENT_UPPER_RATIO = 0.6;
 
   /**
    * Paced sweeps write this many bytes for each flushed one, which slightly outruns the flushes.
    */
-  private static final int SWEEP_BYTES_PER_FLUSHED_BYTE = 3;
+  private static final double SWEEP_BYTES_PER_FLUSHED_BYTE = 2.5;
 
   private static final double GARBAGE_RATIO = 0.25;
 
@@ -78,7 +78,7 @@ public final class CompactionPolicy {
   }
 
   public void recordFlush(long byteCount) {
-    creditBytes += SWEEP_BYTES_PER_FLUSHED_BYTE * byteCount;
+    creditBytes += (long) (SWEEP_BYTES_PER_FLUSHED_BYTE * byteCount);
   }
 
   public void recordStoring(boolean isStoring, long nowNanos) {

@@ -18,7 +18,7 @@ public record RunSettings(
     int mergeFanIn,
     long maxUnstoredBytes) {
   public static final RunSettings DEFAULT =
-      new RunSettings(4 << 10, 128 << 10, 4 << 20, 32 << 20, 6, 16 << 20);
+      new RunSettings(4 << 10, 128 << 10, 4 << 20, 32 << 20, 10, 16 << 20);
 
   public static final RunSettings TINY = new RunSettings(64, 512, 1 << 10, 8 << 10, 3, 16 << 10);
 
