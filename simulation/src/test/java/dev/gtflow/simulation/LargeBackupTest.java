@@ -57,6 +57,8 @@ class LargeBackupTest {
   @Test
   void aRepeatCopiesOnlyNewRuns() {
     updateKeys(KEY_COUNT);
+    // The merges that are due would write new runs.
+    simulator.runFor(Duration.ofMinutes(5));
     long firstBytes = backUpJob().copiedBytes();
     updateKeys(KEY_COUNT / 50);
 
