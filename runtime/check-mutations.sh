@@ -38,6 +38,8 @@ check_mutation pages_are_not_verified RunFetcher \
   'if (!spans.get(i).matchesChecksum(pages.get(i)))' 'if (false)'
 check_mutation bounds_omit_range_tombstones SubkeyBounds \
   'isCovering = covers;' ''
+check_mutation filter_hides_range_tombstones SubkeyBounds \
+  'coversBounds |= covers;' ''
 check_mutation cursor_keeps_old_runs EntryCursor \
   'version != reader.getVersion()' 'false'
 

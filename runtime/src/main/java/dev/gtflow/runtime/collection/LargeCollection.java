@@ -25,13 +25,16 @@ import org.jspecify.annotations.Nullable;
  * entry  = length of the value + 2 or 1 for a removal, subkey, value
  * </pre>
  */
-public final class LargeCollection {
+public final class LargeCollection extends CollectionBounds {
   /** The length of the chain of references from this object to its entries. */
   private static final int MAX_PREFETCH_DEPTH = 5;
 
   private static final int APPENDED_PREFETCH_DEPTH = 3;
 
   private static final int OBJECT_BYTES = 88;
+
+  /** Loading a small map costs about as much as this many lookups. */
+  private static final int LOADING_READ_COUNT = 3;
 
   // The flags of an update.
   private static final int HAS_STORED_BOUNDS = 1;
@@ -56,26 +59,13 @@ public final class LargeCollection {
   /** Until the next flush, after a change that {@link #appended} could not take. */
   private boolean usesOnlyPages;
 
-  /** No stored entry that is still valid lies outside these positions. */
-  private long minStoredPosition = Long.MAX_VALUE;
-
-  private long maxStoredPosition = Long.MIN_VALUE;
-
   /** Whether memory has every stored entry. */
   private boolean mirrorsStoredEntries = true;
 
-  private boolean hasTriedLoading;
-
-  /** The range deletions that no checkpoint holds. */
-  private long[] unloggedRanges = PositionRanges.NONE;
-
-  /** The range deletions that affect stored entries, and that no run holds. */
-  private long[] unflushedRanges = PositionRanges.NONE;
-
-  /** Each of the two sets also has all positions below its end here, which expiry advances. */
-  private long unloggedPrefixEnd = Long.MIN_VALUE;
-
-  private long unflushedPrefixEnd = Long.MIN_VALUE;
+  /**
+   * The lookups in runs since the last eviction, up to {@link #LOADING_READ_COUNT} and one more.
+   */
+  private byte readCount;
 
   /** Copies of stored entries. A list reuses an index only after all of those are deleted. */
   private @Nullable EntryPages readAhead;
@@ -115,15 +105,6 @@ public final class LargeCollection {
     return appended != null || pages.getPresentCount() > 0;
   }
 
-  public boolean hasStoredPositionBelow(long position) {
-    return minStoredPosition < position;
-  }
-
-  /** Returns whether runs hold any entries, valid or deleted. */
-  public boolean usesRuns() {
-    return hasStoredEntries() || unflushedRanges.length > 0 || unflushedPrefixEnd > Long.MIN_VALUE;
-  }
-
   /** Returns whether {@link #findValue} would have to read. */
   public boolean needsRead(Text subkey) {
     long position = Subkeys.getPosition(subkey);
@@ -145,12 +126,14 @@ public final class LargeCollection {
     return value;
   }
 
-  /** Reads all stored entries unless they exceed {@code maxBytes}, so that no lookup need read. */
+  /**
+   * Precedes a lookup that needs a read. After a few of them, it reads all stored entries unless
+   * they exceed {@code maxBytes}, so that no further lookup need read.
+   */
   public void tryLoadEntries(StoredEntries stored, long maxBytes) {
-    if (isComplete() || hasTriedLoading) {
+    if (readCount > LOADING_READ_COUNT || readCount++ < LOADING_READ_COUNT) {
       return;
     }
-    hasTriedLoading = true;
     mirrorsStoredEntries = true;
     long limitBytes = pages.getHeapBytes() + maxBytes;
     stored.scanEntries(
@@ -234,11 +217,7 @@ public final class LargeCollection {
       undoLog.accept(getWritablePages().createUndoAction(droppedPages));
       undoLog.accept(createRangeUndoAction());
     }
-    if (isPrefix(first, last)) {
-      unloggedPrefixEnd = Math.max(unloggedPrefixEnd, last + 1);
-    } else {
-      unloggedRanges = PositionRanges.addRange(unloggedRanges, first, last);
-    }
+    addUnloggedRange(first, last);
     applyRangeDeletion(first, last, droppedPages);
     removeAllIfEmpty(undoLog);
   }
@@ -356,10 +335,7 @@ public final class LargeCollection {
     releaseEmptyPages();
     usesOnlyPages = false;
     clearUnloggedRanges();
-    if (unflushedRanges.length > 0) {
-      unflushedRanges = PositionRanges.NONE;
-    }
-    unflushedPrefixEnd = Long.MIN_VALUE;
+    clearUnflushedRanges();
   }
 
   /** Frees the entries that runs hold. All changes must be logged. */
@@ -381,6 +357,7 @@ public final class LargeCollection {
         });
     releaseEmptyPages();
     mirrorsStoredEntries = false;
+    readCount = 0;
     readAhead = null;
   }
 
@@ -398,28 +375,6 @@ public final class LargeCollection {
     return mirrorsStoredEntries || !hasStoredEntries();
   }
 
-  boolean mayBeStored(long position) {
-    return position >= minStoredPosition
-        && position >= unflushedPrefixEnd
-        && position <= maxStoredPosition
-        && !PositionRanges.containsPosition(unflushedRanges, position);
-  }
-
-  /** Returns the first and last of the next positions that {@link #mayBeStored}, if any is. */
-  long @Nullable [] findStoredInterval(long fromPosition) {
-    long first = Math.max(fromPosition, Math.max(minStoredPosition, unflushedPrefixEnd));
-    int index = PositionRanges.findRange(unflushedRanges, first);
-    if (index < unflushedRanges.length && unflushedRanges[index] <= first) {
-      if (unflushedRanges[index + 1] == Long.MAX_VALUE) {
-        return null;
-      }
-      first = unflushedRanges[index + 1] + 1;
-      index += 2;
-    }
-    long last = index < unflushedRanges.length ? unflushedRanges[index] - 1 : Long.MAX_VALUE;
-    return first > maxStoredPosition ? null : new long[] {first, Math.min(last, maxStoredPosition)};
-  }
-
   private void writeHeader(boolean includesBounds, int flags, Encoder encoder) {
     encoder.writeUnsigned(flags | (includesBounds && hasStoredEntries() ? HAS_STORED_BOUNDS : 0));
     if (includesBounds && hasStoredEntries()) {
@@ -430,25 +385,8 @@ public final class LargeCollection {
     encoder.writeUnsigned(headIndex);
   }
 
-  private boolean hasStoredEntries() {
-    return minStoredPosition <= maxStoredPosition;
-  }
-
-  private void widenStoredBounds(long position) {
-    minStoredPosition = Math.min(minStoredPosition, position);
-    maxStoredPosition = Math.max(maxStoredPosition, position);
-  }
-
   private long getEntryBytes() {
     return pages.getHeapBytes() + (appended == null ? 0 : appended.getHeapBytes());
-  }
-
-  /** Storing a reference, even the same one, makes the next young collection scan this object. */
-  private void clearUnloggedRanges() {
-    if (unloggedRanges.length > 0) {
-      unloggedRanges = PositionRanges.NONE;
-    }
-    unloggedPrefixEnd = Long.MIN_VALUE;
   }
 
   private EntryPages getWritablePages() {
@@ -518,22 +456,6 @@ public final class LargeCollection {
     usesOnlyPages = true;
   }
 
-  private static boolean isPrefix(long first, long last) {
-    return first == Long.MIN_VALUE && last < Long.MAX_VALUE;
-  }
-
-  private void addUnflushedRange(long first, long last) {
-    if (isPrefix(first, last)) {
-      unflushedPrefixEnd = Math.max(unflushedPrefixEnd, last + 1);
-    } else {
-      unflushedRanges = PositionRanges.addRange(unflushedRanges, first, last);
-    }
-  }
-
-  private long[] listUnflushedRanges() {
-    return PositionRanges.addPrefix(unflushedRanges, unflushedPrefixEnd);
-  }
-
   private void putEntry(int flags, Text subkey, long position, @Nullable Text value) {
     getWritablePages()
         .putEntry(
@@ -588,22 +510,5 @@ public final class LargeCollection {
     }
     Text value = previous.value().copy();
     return () -> pages.putEntry(previous.flags(), subkey, position, value);
-  }
-
-  private Runnable createRangeUndoAction() {
-    long minPosition = minStoredPosition;
-    long maxPosition = maxStoredPosition;
-    long[] unlogged = unloggedRanges.clone();
-    long[] unflushed = unflushedRanges.clone();
-    long unloggedEnd = unloggedPrefixEnd;
-    long unflushedEnd = unflushedPrefixEnd;
-    return () -> {
-      unloggedPrefixEnd = unloggedEnd;
-      unflushedPrefixEnd = unflushedEnd;
-      minStoredPosition = minPosition;
-      maxStoredPosition = maxPosition;
-      unloggedRanges = unlogged;
-      unflushedRanges = unflushed;
-    };
   }
 }

@@ -10,6 +10,9 @@ public interface StoredEntries {
    * Receives the changes of one collection: in order, with a range deletion at its first position.
    */
   interface Writer {
+    /** Makes lookups of absent entries read less, for about ten bits of memory an entry. */
+    void filterSubkeys();
+
     /** Deletes the stored entries of the positions from {@code first} to {@code last}. */
     void deleteRange(long first, long last);
 

@@ -16,6 +16,7 @@ import dev.gtflow.runtime.run.read.Run;
 import dev.gtflow.runtime.run.read.RunReader;
 import dev.gtflow.runtime.run.read.RunReference;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,6 +53,9 @@ final class RunMaintenance {
 
   /** The flushes that no manifest can name yet, oldest first, with their numbers. */
   private final Map<Run, Long> pendingFlushes = new LinkedHashMap<>();
+
+  /** Those of the flushes since the start. */
+  private final BitSet filteredColumns = new BitSet();
 
   private MergeState mergeState = MergeState.IDLE;
   private Cancellable permit = Cancellable.NONE;
@@ -120,7 +124,8 @@ final class RunMaintenance {
                 > context.settings().maxUnstoredBytes());
   }
 
-  void addFlush(RunReference flush, long flushNumber) {
+  void addFlush(RunReference flush, long flushNumber, BitSet flushFilteredColumns) {
+    filteredColumns.or(flushFilteredColumns);
     List<RunReference> references = new ArrayList<>(reader.getReferences());
     references.add(0, flush);
     reader.setReferences(references);
@@ -222,6 +227,7 @@ final class RunMaintenance {
                 plan,
                 context.random().nextLong(),
                 new ExpiryTimes(expiryTimes.toMap()),
+                (BitSet) filteredColumns.clone(),
                 services.fetcher(),
                 output,
                 context.settings(),

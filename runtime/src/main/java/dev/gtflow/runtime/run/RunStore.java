@@ -163,7 +163,7 @@ public final class RunStore {
     if (flush.isPresent()) {
       Run run = new Run(flush.get().descriptor(), new Run.InMemory(flush.get().content()));
       flushedBytes += run.getDescriptor().byteCount();
-      maintenance.addFlush(new RunReference(run, range), flushNumber);
+      maintenance.addFlush(new RunReference(run, range), flushNumber, writer.getFilteredColumns());
       updateBacklog();
     } else {
       context.loop().execute(this::handleChange);

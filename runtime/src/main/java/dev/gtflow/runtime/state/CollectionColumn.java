@@ -42,6 +42,7 @@ final class CollectionColumn extends UpdatedColumn {
   private final SlotSet readSlots = new SlotSet();
 
   private int nextEvictedSlot;
+  private boolean hasFilters;
 
   /** The stored entries of the selected key. */
   private final StoredEntries stored;
@@ -70,7 +71,7 @@ final class CollectionColumn extends UpdatedColumn {
       return null;
     }
     long previousBytes = cell.getHeapBytes();
-    if (cell.size > 0 && cell.size <= MAX_LOADED_ENTRY_COUNT) {
+    if (cell.size > 0 && cell.size <= MAX_LOADED_ENTRY_COUNT && cell.needsRead(subkey)) {
       cell.tryLoadEntries(stored, MAX_LOADED_BYTES);
     }
     Text value = cell.findValue(subkey, stored);
@@ -114,25 +115,38 @@ final class CollectionColumn extends UpdatedColumn {
     appendEntry(createSubkey(index), element);
   }
 
-  /** Sets or removes an entry of a map. A put reads nothing, so it may count an entry twice. */
+  /**
+   * Sets or removes an entry of a map. It looks up no stored entry, so the size may be too high
+   * unless {@link #findValue} has preceded it.
+   */
   void putCountedEntry(Text subkey, @Nullable Text value) {
     LargeCollection cell = cells.get(store.currentSlot);
-    long maxExcessCount = getHeadIndex();
-    if (value != null && cell != null && cell.needsRead(subkey)) {
+    if (cell != null && cell.needsRead(subkey)) {
       putEntry(subkey, value);
-      setBounds(maxExcessCount + 1, getSize() + 1);
-      return;
-    }
-    boolean wasPresent = findValue(subkey) != null;
-    if (wasPresent || value != null) {
+      long size = getSize() + (value == null ? 0 : 1);
+      setBounds(Math.min(size, getHeadIndex() + 1), size);
+    } else {
+      boolean wasPresent = cell != null && cell.findValue(subkey, stored) != null;
+      if (!wasPresent && value == null) {
+        return;
+      }
       putEntry(subkey, value);
+      if (wasPresent != (value != null)) {
+        setBounds(getHeadIndex(), getSize() + (wasPresent ? -1 : 1));
+      }
     }
-    if (wasPresent != (value != null)) {
-      setBounds(maxExcessCount, getSize() + (wasPresent ? -1 : 1));
-    }
-    if (wasPresent && value == null && getSize() <= maxExcessCount && findFirstEntry() == null) {
+    if (value == null
+        && cell != null
+        && getSize() <= getHeadIndex()
+        && !cell.hasEntryInMemory()
+        && findFirstEntry() == null) {
       clear();
     }
+  }
+
+  /** Gives the runs filters of this column's subkeys, which have no useful order in a map. */
+  void filterSubkeys() {
+    hasFilters = true;
   }
 
   /** Sets a list's head index, and a list's or map's size. */
@@ -240,6 +254,9 @@ final class CollectionColumn extends UpdatedColumn {
   void flushEntries(int slot, StoredEntries.Writer writer) {
     LargeCollection cell = getOrCreateCell(slot);
     long previousBytes = cell.getHeapBytes();
+    if (hasFilters) {
+      writer.filterSubkeys();
+    }
     cell.flushEntries(writer);
     cachingSlots.set(slot);
     finishUpdate(slot, cell, previousBytes);

@@ -33,6 +33,7 @@ final class MapColumn<M, V> extends CellColumn implements MapState<M, V> {
     this.keyCodec = new StateCodec<>(store, keyCodec);
     this.valueCodec = new StateCodec<>(store, valueCodec);
     this.largeMaps = largeMaps;
+    largeMaps.filterSubkeys();
     cache = RowStateGenerator.createEntryCache(store, valueCodec);
   }
 

@@ -69,6 +69,11 @@ record StoredKeys(RunStore runs, ColumnIds ids) {
   static StoredEntries.Writer createWriter(RunWriter writer, int columnId) {
     return new StoredEntries.Writer() {
       @Override
+      public void filterSubkeys() {
+        writer.getFilteredColumns().set(columnId);
+      }
+
+      @Override
       public void deleteRange(long first, long last) {
         writer.deleteRange(columnId, toBytes(Subkeys.createLowest(first)), createEnd(last));
       }

@@ -64,6 +64,7 @@ final class ModelTask {
   void addRandomFlush() {
     if (!store.isBacklogged()) {
       RunWriter writer = store.startFlush();
+      writer.getFilteredColumns().set(0, random.nextInt(8));
       StoreModel model = getModel().copy();
       flushes.writeFlush(writer, model, store.getRange(), expiryTime);
       modelsByFlush.put(store.addFlush(writer), model);

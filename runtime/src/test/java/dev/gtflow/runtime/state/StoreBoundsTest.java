@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.state.ListState;
+import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.ValueState;
+import dev.gtflow.runtime.run.RunStatistics;
 import dev.gtflow.runtime.run.compaction.RunSettings;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +55,42 @@ class StoreBoundsTest {
     }
     assertThat(task.store.getLog().getRuns().getStatistics().waitCount())
         .isLessThan(elementCount / 20);
+  }
+
+  @Test
+  void aMapReadsOnePageForALookupAndNoneForARemoval() {
+    SimulatedTask<MapState<Long, String>> task =
+        new SimulatedTask<>(
+            64 << 20,
+            SMALL_INLINE_RUNS,
+            store -> store.createMapState("map", Codecs.LONG, Codecs.STRING));
+    int entryCount = 20_000;
+    for (long index = 0; index < entryCount; index++) {
+      task.selectKey("key");
+      task.states.put(index, index + KILOBYTE);
+      // The first flush becomes the base, and five smaller ones stay above it.
+      if (index >= 15_000 && index % 1000 == 0) {
+        task.flush();
+      }
+    }
+    task.flush();
+    task.runFor(Duration.ofSeconds(5));
+    task.restore(64 << 20);
+    task.selectKey("key");
+    for (long index = 0; index < 15_000; index += 150) {
+      assertThat(task.states.get(index)).isEqualTo(index + KILOBYTE);
+    }
+    RunStatistics statistics = task.store.getLog().getRuns().getStatistics();
+    assertThat(statistics.runCount()).isGreaterThan(4);
+    assertThat(statistics.readPageCount()).isLessThan(170);
+
+    task.states.put(-1L, "new");
+    for (long index = 1; index < entryCount; index += 50) {
+      task.states.remove(index);
+    }
+
+    assertThat(task.store.getLog().getRuns().getStatistics().readPageCount())
+        .isEqualTo(statistics.readPageCount());
   }
 
   @Test

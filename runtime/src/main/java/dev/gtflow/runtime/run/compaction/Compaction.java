@@ -14,6 +14,7 @@ import dev.gtflow.runtime.run.read.MergeCursor;
 import dev.gtflow.runtime.run.read.MergeCursor.Step;
 import dev.gtflow.runtime.run.read.Run;
 import dev.gtflow.runtime.run.read.RunFetcher;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -36,11 +37,12 @@ public final class Compaction {
   private boolean isInKey;
   private long lastHash = Long.MAX_VALUE;
 
-  /** {@code expiryTimes} must not change. */
+  /** {@code expiryTimes} and {@code filteredColumns} must not change. */
   public Compaction(
       CompactionPlan plan,
       long runId,
       ExpiryTimes expiryTimes,
+      BitSet filteredColumns,
       RunFetcher fetcher,
       RunOutput output,
       RunSettings settings,
@@ -52,7 +54,9 @@ public final class Compaction {
     chunkBytes = settings.chunkBytes();
     Address start = Address.createHashStart(plan.range().start());
     merge = MergeCursor.openScan(plan.inputs(), start, plan.range().end(), fetcher, chunkBytes);
-    encoder = new RunEncoder(runId, settings.pageBytes(), chunkBytes, output::addChunk);
+    // A lookup reads at most one page of the base, whose filters would not fit in memory.
+    BitSet columns = plan.kind() == CompactionPlan.Kind.LEVEL ? filteredColumns : new BitSet();
+    encoder = new RunEncoder(runId, settings.pageBytes(), chunkBytes, columns, output::addChunk);
   }
 
   /**

@@ -89,7 +89,11 @@ public final class IndexPage {
   public boolean mayMentionSubkey(int child, long fingerprint, Position position) {
     Bytes summaries =
         new Bytes(separators, positionEnds[child], boundsEnds[child] - positionEnds[child]);
-    return SubkeyBounds.mayMention(summaries, fingerprint, position);
+    return switch (SubkeyBounds.findMention(summaries, fingerprint, position)) {
+      case NONE -> false;
+      case IF_IN_FILTER -> mayContainKey(KeyFilter.computeFingerprint(fingerprint, position));
+      case POSSIBLE -> true;
+    };
   }
 
   /**

@@ -3,8 +3,8 @@ package dev.gtflow.runtime.run.format;
 import java.util.zip.CRC32C;
 
 /**
- * A blocked Bloom filter of keys, with about 1% false positives. A probe touches one cache line.
- * The hash functions are part of the stored format.
+ * A blocked Bloom filter of keys and subkeys, with about 1% false positives. A probe touches one
+ * cache line. The hash functions are part of the stored format.
  */
 public final class KeyFilter {
   static final int BITS_PER_KEY = 10;
@@ -22,6 +22,12 @@ public final class KeyFilter {
     CRC32C checksum = new CRC32C();
     checksum.update(key, offset, length);
     return mixBits(mixBits(routingHash << Integer.SIZE | checksum.getValue()));
+  }
+
+  static long computeFingerprint(long keyFingerprint, Position position) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(position.bytes, 0, position.length);
+    return mixBits(mixBits(keyFingerprint + checksum.getValue() + 1));
   }
 
   static long[] buildWords(long[] fingerprints, int keyCount) {

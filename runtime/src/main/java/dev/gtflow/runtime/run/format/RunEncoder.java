@@ -7,6 +7,7 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.run.format.IndexEncoder.Separator;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -28,15 +29,17 @@ public final class RunEncoder {
 
   private final long runId;
   private final int pageBytes;
+  private final BitSet filteredColumns;
   private final ChunkWriter output;
   private final PageEncoder page = new PageEncoder();
-  private final SubkeyBounds subkeyBounds = new SubkeyBounds();
+  private final SubkeyBounds subkeyBounds;
   private final IndexEncoder partitionIndex = new IndexEncoder();
   private final IndexEncoder topIndex = new IndexEncoder();
   private Separator pageSeparator = FIRST_SEPARATOR;
   private Separator partitionSeparator = FIRST_SEPARATOR;
   private long[] fingerprints = new long[16];
   private int fingerprintCount;
+  private long keyFingerprint;
   private ColumnSummary.@Nullable Builder[] columns = new ColumnSummary.Builder[4];
   private long keyCount;
   private long keyStartOffset;
@@ -49,8 +52,16 @@ public final class RunEncoder {
   private boolean hasKeyRecords;
   private boolean isCovering;
 
-  /** {@code consumer} receives the run in chunks of {@code chunkBytes}; the last may be shorter. */
-  public RunEncoder(long runId, int pageBytes, int chunkBytes, Consumer<Bytes> consumer) {
+  /**
+   * Creates an encoder.
+   *
+   * @param filteredColumns those whose subkeys enter the filters; it may grow between keys
+   * @param consumer receives the run in chunks of {@code chunkBytes}; the last may be shorter
+   */
+  public RunEncoder(
+      long runId, int pageBytes, int chunkBytes, BitSet filteredColumns, Consumer<Bytes> consumer) {
+    this.filteredColumns = filteredColumns;
+    subkeyBounds = new SubkeyBounds(filteredColumns);
     this.runId = runId;
     this.pageBytes = pageBytes;
     output = new ChunkWriter(runId, chunkBytes, consumer);
@@ -88,7 +99,7 @@ public final class RunEncoder {
     preparePage(position);
     int start = page.getSize();
     page.addRecord(position, attributes, expiry, value, offset, length);
-    subkeyBounds.addRecord(position, RecordKind.PUT, covers);
+    indexRecord(position, RecordKind.PUT, covers);
     isCovering = covers;
     ColumnSummary.Builder column = getColumn(position.getColumn());
     column.putCount++;
@@ -105,6 +116,9 @@ public final class RunEncoder {
    * page. The last record that was added must be the present put of {@code source}.
    */
   public void addSimilarPuts(PageDecoder source, Position limit) {
+    if (filteredColumns.get(source.getPosition().getColumn())) {
+      return;
+    }
     int start = source.getRecordEnd();
     int count = source.skipSimilarRecords(limit, MAX_PAGE_FACTOR * pageBytes - page.getSize());
     if (count > 0) {
@@ -165,7 +179,7 @@ public final class RunEncoder {
     int start = page.getSize();
     long attributes = kind.ordinal() | (covers ? PageLayout.COVERS : 0);
     page.addRecord(position, attributes, NO_EXPIRY, key, 0, 0);
-    subkeyBounds.addRecord(position, kind, covers);
+    indexRecord(position, kind, covers);
     isCovering = covers;
     ColumnSummary.Builder column = getColumn(position.getColumn());
     column.byteCount += page.getSize() - start;
@@ -201,12 +215,24 @@ public final class RunEncoder {
     page.startKey(hash, key, keyLength);
     long fingerprint = KeyFilter.computeFingerprint(hash, key, 0, keyLength);
     subkeyBounds.startKey(fingerprint);
-    if (fingerprintCount == 0 || fingerprints[fingerprintCount - 1] != fingerprint) {
-      if (fingerprintCount == fingerprints.length) {
-        fingerprints = Arrays.copyOf(fingerprints, 2 * fingerprintCount);
-      }
-      fingerprints[fingerprintCount++] = fingerprint;
+    if (fingerprintCount == 0 || keyFingerprint != fingerprint) {
+      addFingerprint(fingerprint);
     }
+    keyFingerprint = fingerprint;
+  }
+
+  private void indexRecord(Position position, RecordKind kind, boolean covers) {
+    subkeyBounds.addRecord(position, kind, covers);
+    if (filteredColumns.get(position.getColumn())) {
+      addFingerprint(KeyFilter.computeFingerprint(keyFingerprint, position));
+    }
+  }
+
+  private void addFingerprint(long fingerprint) {
+    if (fingerprintCount == fingerprints.length) {
+      fingerprints = Arrays.copyOf(fingerprints, 2 * fingerprintCount);
+    }
+    fingerprints[fingerprintCount++] = fingerprint;
   }
 
   private void startPage(Separator separator) {

@@ -5,6 +5,7 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -32,6 +33,7 @@ public final class RunWriter {
   private final RunEncoder encoder;
   private final ChunkedBytes content;
   private final HashRange range;
+  private final BitSet filteredColumns = new BitSet();
   private final Position rangeEnd = new Position();
   private Position position = new Position();
   private Position lastPosition = new Position();
@@ -45,12 +47,17 @@ public final class RunWriter {
     this.range = range;
     List<Bytes> chunks = new ArrayList<>();
     content = new ChunkedBytes(chunks, chunkBytes);
-    encoder = new RunEncoder(runId, pageBytes, chunkBytes, chunks::add);
+    encoder = new RunEncoder(runId, pageBytes, chunkBytes, filteredColumns, chunks::add);
   }
 
   /** Returns the size of the run so far. */
   public long getByteCount() {
     return encoder.getByteCount();
+  }
+
+  /** Returns the columns whose subkeys get filters. The caller may add one before it writes it. */
+  public BitSet getFilteredColumns() {
+    return filteredColumns;
   }
 
   public void startKey(int routingHash, Bytes nextKey) {

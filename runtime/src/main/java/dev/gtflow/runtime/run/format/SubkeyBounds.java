@@ -3,6 +3,7 @@ package dev.gtflow.runtime.run.format;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.protocol.wire.WireWriter;
+import java.util.BitSet;
 
 /**
  * Summarizes the subkeys of one data page for its index, so that a look-up of a subkey reads only
@@ -17,9 +18,22 @@ final class SubkeyBounds {
   /** The column of a summary that stands for all columns of its key. */
   private static final int ANY_COLUMN = -1;
 
-  private static final int TAG_MASK = 0xFFFE;
+  private static final int TAG_MASK = 0xFFFC;
   private static final int HAS_RANGE_END = 1;
+
+  /** The partition's filter has every subkey between the bounds that the page says anything of. */
+  private static final int IS_FILTERED = 2;
+
   private static final long MAX_PREFIX = -1;
+
+  /** Whether a page may decide a subkey. */
+  enum Mention {
+    NONE,
+    IF_IN_FILTER,
+    POSSIBLE
+  }
+
+  private final BitSet filteredColumns;
 
   private final WireWriter output = new WireWriter();
   private long previousLow;
@@ -28,28 +42,40 @@ final class SubkeyBounds {
   private boolean isCovering;
   private boolean hasRangeEnd;
   private boolean hasBounds;
+
+  /** Whether a range tombstone lies between the bounds. */
+  private boolean coversBounds;
+
   private long rangeEnd;
   private long low;
   private long high;
 
-  /** Returns whether a page with {@code summaries} may decide a non-empty subkey. */
-  static boolean mayMention(Bytes summaries, long fingerprint, Position position) {
+  SubkeyBounds(BitSet filteredColumns) {
+    this.filteredColumns = filteredColumns;
+  }
+
+  /** Returns what a page with {@code summaries} may say about a non-empty subkey. */
+  static Mention findMention(Bytes summaries, long fingerprint, Position position) {
     int tag = computeTag(fingerprint, position.getColumn());
     int anyColumnTag = computeTag(fingerprint, ANY_COLUMN);
     long prefix = position.getSubkeyPrefix();
+    Mention mention = Mention.NONE;
     WireReader reader = new WireReader(summaries);
     for (long low = 0; reader.hasRemaining(); ) {
       int header = reader.readByte() | reader.readByte() << Byte.SIZE;
       low += reader.readSignedVarLong();
-      boolean isMentioned = Long.compareUnsigned(prefix - low, reader.readVarLong()) <= 0;
+      boolean isWithinBounds = Long.compareUnsigned(prefix - low, reader.readVarLong()) <= 0;
+      boolean isMentioned = isWithinBounds && (header & IS_FILTERED) == 0;
       if ((header & HAS_RANGE_END) != 0) {
         isMentioned |= Long.compareUnsigned(prefix, low - reader.readVarLong()) <= 0;
       }
       if ((header & TAG_MASK) == anyColumnTag || ((header & TAG_MASK) == tag && isMentioned)) {
-        return true;
+        return Mention.POSSIBLE;
+      } else if ((header & TAG_MASK) == tag && isWithinBounds) {
+        mention = Mention.IF_IN_FILTER;
       }
     }
-    return false;
+    return mention;
   }
 
   void startKey(long keyFingerprint) {
@@ -67,11 +93,13 @@ final class SubkeyBounds {
     if (kind == RecordKind.RANGE_END && hasSubkey) {
       hasRangeEnd = true;
       hasBounds = false;
+      coversBounds = false;
       rangeEnd = position.getSubkeyPrefix();
     } else if (hasSubkey || covers) {
       high = position.getSubkeyPrefix();
       low = hasBounds ? low : high;
       hasBounds = true;
+      coversBounds |= covers;
     }
   }
 
@@ -92,7 +120,10 @@ final class SubkeyBounds {
     if (hasBounds || hasRangeEnd) {
       low = hasBounds ? low : rangeEnd;
       high = isCovering ? MAX_PREFIX : hasBounds ? high : rangeEnd;
-      writeSummary(computeTag(fingerprint, column) | (hasRangeEnd ? HAS_RANGE_END : 0));
+      writeSummary(
+          computeTag(fingerprint, column)
+              | (hasRangeEnd ? HAS_RANGE_END : 0)
+              | (filteredColumns.get(column) && !coversBounds ? IS_FILTERED : 0));
     }
     if (isCovering && mayCoverLaterColumns) {
       high = low;
@@ -100,6 +131,7 @@ final class SubkeyBounds {
     }
     isCovering = false;
     hasBounds = false;
+    coversBounds = false;
     hasRangeEnd = false;
   }
 
