@@ -26,7 +26,11 @@ final class ExtentAppender {
   /** Merges free memory and disk space, so this much is admitted even if no memory is available. */
   private static final long GUARANTEED_BYTES = 1 << 20;
 
-  private record Target(SegmentId segment, long firstIndex, boolean mayUseReserve) {}
+  /** A smaller batch would gain nothing from bypassing the page cache, and be padded to a page. */
+  private static final long MIN_UNCACHED_BYTES = 64 << 10;
+
+  private record Target(
+      SegmentId segment, long firstIndex, boolean mayUseReserve, boolean isCached) {}
 
   private static final class Batch {
     final NavigableMap<Long, Shard> shards = new TreeMap<>();
@@ -68,10 +72,11 @@ final class ExtentAppender {
       long index,
       Shard shard,
       boolean mayUseReserve,
+      boolean isCached,
       Consumer<Boolean> callback) {
     Batch batch =
         batches.computeIfAbsent(
-            new Target(segment, ExtentFile.getRange(index).start(), mayUseReserve),
+            new Target(segment, ExtentFile.getRange(index).start(), mayUseReserve, isCached),
             unused -> new Batch());
     if (batch.shards.putIfAbsent(index, shard) == null) {
       batch.byteCount += shard.data().length();
@@ -94,6 +99,7 @@ final class ExtentAppender {
     extents.writeShards(
         target.segment(),
         batch.shards,
+        target.isCached() || batch.byteCount < MIN_UNCACHED_BYTES,
         freeBytes ->
             target.mayUseReserve()
                 ? settings.reservedDiskBytes() / 2

@@ -4,12 +4,14 @@ import dev.gtflow.protocol.cluster.SegmentId;
 import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.env.DiskFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -88,9 +90,14 @@ record ExtentDirectory(Disk disk, String path) {
   /**
    * Stores shards of one extent durably, and returns the growth in bytes.
    *
+   * @param uncachedBuffer see {@link ExtentFile#writeShards(NavigableMap, ByteBuffer)}
    * @throws IOException also if fewer than {@code reservedBytes} would remain free
    */
-  long writeShards(SegmentId segment, NavigableMap<Long, Shard> shards, long reservedBytes)
+  long writeShards(
+      SegmentId segment,
+      NavigableMap<Long, Shard> shards,
+      long reservedBytes,
+      @Nullable ByteBuffer uncachedBuffer)
       throws IOException {
     long requiredBytes =
         reservedBytes + shards.values().stream().mapToLong(shard -> shard.data().length()).sum();
@@ -102,7 +109,7 @@ record ExtentDirectory(Disk disk, String path) {
     }
     try (ExtentFile extent =
         new ExtentFile(disk.open(getFilePath(segment, shards.firstKey())), segment)) {
-      return extent.writeShards(shards);
+      return extent.writeShards(shards, uncachedBuffer);
     }
   }
 

@@ -111,6 +111,12 @@ final class ExtentFile implements Closeable {
 
   /** Stores shards of this extent durably, and returns the growth of the file in bytes. */
   long writeShards(NavigableMap<Long, Shard> shards) throws IOException {
+    return writeShards(shards, null);
+  }
+
+  /** With an aligned {@code uncachedBuffer} of whole pages, new data bypasses the page cache. */
+  long writeShards(NavigableMap<Long, Shard> shards, @Nullable ByteBuffer uncachedBuffer)
+      throws IOException {
     long previousSize = file.getSize();
     try {
       loadTable();
@@ -121,13 +127,19 @@ final class ExtentFile implements Closeable {
     try {
       clearInvalidSlots(getRange(shards.firstKey()));
       long endOffset = Math.max(previousSize, TABLE_BYTES);
-      if (endOffset % PAGE_BYTES != 0 && !isReadable(endOffset - 1, 1)) {
+      if (endOffset % PAGE_BYTES != 0
+          && (uncachedBuffer != null || !isReadable(endOffset - 1, 1))) {
         endOffset += PAGE_BYTES - endOffset % PAGE_BYTES;
       }
       IndexRanges indexes = new IndexRanges();
+      UncachedAppender appender =
+          uncachedBuffer == null ? null : new UncachedAppender(file, uncachedBuffer, endOffset);
       for (Map.Entry<Long, Shard> entry : shards.entrySet()) {
-        endOffset += writeData(entry.getKey(), entry.getValue(), endOffset);
+        endOffset += writeData(entry.getKey(), entry.getValue(), endOffset, appender);
         indexes.addIndex(entry.getKey());
+      }
+      if (appender != null) {
+        appender.finish();
       }
       file.sync();
       long[] bounds = indexes.toBounds();
@@ -187,7 +199,9 @@ final class ExtentFile implements Closeable {
   }
 
   /** Writes the data, updates the slot in memory, and returns the number of bytes appended. */
-  private int writeData(long index, Shard shard, long endOffset) throws IOException {
+  private int writeData(
+      long index, Shard shard, long endOffset, @Nullable UncachedAppender appender)
+      throws IOException {
     Bytes data = shard.data();
     int checksum = data.computeChecksum();
     Slot previous = findSlot(index);
@@ -199,7 +213,11 @@ final class ExtentFile implements Closeable {
             && previous.checksum() == checksum
             && isReadable(previous.offset(), previous.length());
     long offset = previous != null && isRewrite ? previous.offset() : endOffset;
-    file.write(offset, data.asByteBuffer());
+    if (appender == null || isRewrite) {
+      file.write(offset, data.asByteBuffer());
+    } else {
+      appender.append(data);
+    }
     ByteBuffer slot = sliceSlot(index).asByteBuffer();
     slot.putInt(FORMAT_VERSION).putLong(offset).putInt(data.length());
     slot.putInt(shard.shardIndex()).putInt(shard.entryLength()).putInt(checksum);

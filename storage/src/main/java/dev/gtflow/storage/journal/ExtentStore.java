@@ -2,6 +2,8 @@ package dev.gtflow.storage.journal;
 
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.SegmentId;
+import dev.gtflow.protocol.env.DiskFile;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,7 @@ final class ExtentStore {
   private static final long COLLECTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long FAILURE_REPORT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final int MAX_DELETIONS_PER_STEP = 32;
+  private static final int UNCACHED_BUFFER_BYTES = 1 << 20;
 
   private static final class GroupState {
     long byteCount;
@@ -45,6 +48,10 @@ final class ExtentStore {
   private final List<PendingWrite> pendingWrites = new ArrayList<>();
   private Optional<String> writeFailure = Optional.empty();
   private long writeFailureNanos;
+
+  /** Only the disk loop uses its content. */
+  private @Nullable ByteBuffer uncachedBuffer;
+
   private boolean isCollecting;
   private boolean isCollectionDue;
 
@@ -92,13 +99,27 @@ final class ExtentStore {
       NavigableMap<Long, Shard> shards,
       LongUnaryOperator reservedBytes,
       Consumer<Boolean> callback) {
+    writeShards(segment, shards, /* isCached= */ true, reservedBytes, callback);
+  }
+
+  /** Unless {@code isCached}, the shards bypass the page cache. */
+  void writeShards(
+      SegmentId segment,
+      NavigableMap<Long, Shard> shards,
+      boolean isCached,
+      LongUnaryOperator reservedBytes,
+      Consumer<Boolean> callback) {
+    ByteBuffer buffer = isCached ? null : getUncachedBuffer();
     ExtentGroup group = ExtentGroup.ofEntry(segment, shards.firstKey());
     PendingWrite write = new PendingWrite(segment, shards.keySet());
     pendingWrites.add(write);
     diskLoop.submit(
         () ->
             directory.writeShards(
-                segment, shards, reservedBytes.applyAsLong(directory.disk().getFreeBytes())),
+                segment,
+                shards,
+                reservedBytes.applyAsLong(directory.disk().getFreeBytes()),
+                buffer),
         growth -> {
           pendingWrites.remove(write);
           GroupState state = groups.computeIfAbsent(group, unused -> new GroupState());
@@ -140,6 +161,15 @@ final class ExtentStore {
                 collectGroups(groups);
               });
     }
+  }
+
+  private ByteBuffer getUncachedBuffer() {
+    if (uncachedBuffer == null) {
+      uncachedBuffer =
+          ByteBuffer.allocateDirect(UNCACHED_BUFFER_BYTES + DiskFile.PAGE_BYTES)
+              .alignedSlice(DiskFile.PAGE_BYTES);
+    }
+    return uncachedBuffer;
   }
 
   // Each step gets the needed range anew, because a server may become a member again meanwhile.

@@ -337,18 +337,19 @@ public final class Journal {
 
   /**
    * Writes a new shard of a state log, and reports whether it became durable. It counts as stored
-   * only after {@link #writePlaceholder}.
+   * only after {@link #writePlaceholder}. Unless it {@code isCached}, it bypasses the page cache.
    */
   public void appendToExtent(
       SegmentId segment,
       long entryIndex,
       Shard shard,
       boolean mayUseReserve,
+      boolean isCached,
       Consumer<Boolean> callback) {
     if (index.isStoredOrDeleted(segment, entryIndex)) {
       callback.accept(true);
     } else {
-      extentAppender.appendShard(segment, entryIndex, shard, mayUseReserve, callback);
+      extentAppender.appendShard(segment, entryIndex, shard, mayUseReserve, isCached, callback);
     }
   }
 

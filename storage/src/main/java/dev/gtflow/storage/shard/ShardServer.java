@@ -20,6 +20,7 @@ import dev.gtflow.storage.StorageSettings;
 import dev.gtflow.storage.journal.ExtentRangeReader;
 import dev.gtflow.storage.journal.Journal;
 import dev.gtflow.storage.journal.LogMarks;
+import dev.gtflow.storage.journal.Shard;
 import dev.gtflow.storage.shard.ShardMessages.AppendResult;
 import dev.gtflow.storage.shard.ShardMessages.AppendResults;
 import dev.gtflow.storage.shard.ShardMessages.AppendShard;
@@ -225,7 +226,7 @@ public final class ShardServer {
       sendResult(path, append, refusal.orElseThrow());
 
     } else if (append.segment().log().kind() == LogId.Kind.STATE) {
-      appendToExtent(path, append, journal);
+      appendToExtent(path, append, journal, mayBeRead(owner, append.shard()));
     } else if (!journal.isOverloaded() && !journal.isIndexFull()) {
       journal.writeShard(
           append.segment(),
@@ -243,7 +244,15 @@ public final class ShardServer {
     }
   }
 
-  private void appendToExtent(ReplyPath path, AppendShard append, Journal journal) {
+  /** While all members answer, an owner reads only data shards, and of whole copies its own. */
+  private boolean mayBeRead(Peer owner, Shard shard) {
+    return shard.data().length() >= shard.entryLength()
+        ? owner.equals(messenger.getLocalPeer())
+        : (long) shard.shardIndex() * shard.data().length() < shard.entryLength();
+  }
+
+  private void appendToExtent(
+      ReplyPath path, AppendShard append, Journal journal, boolean isCached) {
     if (journal.isOverloaded() || journal.isExtentQueueFull()) {
       sendResult(path, append, AppendStatus.OVERLOADED);
       return;
@@ -256,6 +265,7 @@ public final class ShardServer {
         append.index(),
         append.shard(),
         append.isRecovered(),
+        isCached,
         isWritten -> {
           // A seal during the write has already told its sender that this shard is absent.
           if (rejectStaleEpoch(append.segment(), append.marks())) {

@@ -11,6 +11,8 @@ import dev.gtflow.simulator.Simulator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +39,31 @@ class ExtentFileTest {
       extent.loadTable();
       assertThat(extent.readShard(0)).contains(first);
       assertThat(extent.readShard(1)).contains(second);
+    }
+  }
+
+  @Test
+  void uncachedWritesAreAlignedAndReadable() throws IOException {
+    DiskFile file = new Simulator(1).createDisk().open("0.extent");
+    ByteBuffer buffer = ByteBuffer.allocate(2 * DiskFile.PAGE_BYTES);
+    Random random = new Random(1);
+    NavigableMap<Long, Shard> shards = new TreeMap<>();
+    try (ExtentFile extent = new ExtentFile(file, SEGMENT)) {
+      for (long index = 0; index < 60; index++) {
+        byte[] data = new byte[1 + random.nextInt(20_000)];
+        random.nextBytes(data);
+        shards.put(index, new Shard(0, data.length, Bytes.wrap(data)));
+        if (index % 3 == 2) {
+          // Each batch also repeats a shard.
+          boolean isUncached = random.nextBoolean();
+          extent.writeShards(shards.tailMap(index - 3, true), isUncached ? buffer : null);
+          assertThat(!isUncached || file.getSize() % DiskFile.PAGE_BYTES == 0).isTrue();
+        }
+      }
+      extent.loadTable();
+      for (long index : shards.keySet()) {
+        assertThat(extent.readShard(index)).contains(shards.get(index));
+      }
     }
   }
 
