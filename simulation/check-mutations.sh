@@ -194,6 +194,19 @@ check_mutation late_shards_are_not_held WriteQueue \
 check_mutation overlay_timeout_is_fixed ReceiptTimeouts \
   '4 * meanExcessNanos' '0'
 
+# These need a service that is slow or down for longer than in any seed.
+run_seeds() {
+  mvn -B -q -Dquick -pl simulation -am test -Dtest=AsyncCallTest -Dsurefire.failIfNoSpecifiedTests=false
+}
+check_mutation idle_timer_ignores_pending_work AsyncCalls \
+  'if (!isLoaded || !hasFinishedThrough(0)) {' 'if (true) return Long.MAX_VALUE; if (false) {'
+check_mutation flush_ignores_pending_work ChainCalls \
+  '!calls.hasFinishedThrough(lastSequence)' 'false'
+check_mutation drain_ignores_pending_work ChainDriver \
+  'loop.nowNanos() - lastOpenNanos < MAX_CALL_DRAIN_NANOS' 'false'
+check_mutation queue_of_pending_work_is_unbounded AsyncCalls \
+  'pending.size() < pendingLimit &&' ''
+
 run_seeds() {
   mvn -B -q -Dquick -pl storage -am test -Dtest=LogTest -Dsurefire.failIfNoSpecifiedTests=false
 }

@@ -4,6 +4,7 @@ import static dev.gtflow.api.Guarantee.orderedBy;
 import static dev.gtflow.simulation.DeployedJob.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.api.Completeness;
 import dev.gtflow.api.ExactlyOnce;
 import dev.gtflow.api.Flow;
 import dev.gtflow.api.Job;
@@ -12,14 +13,20 @@ import dev.gtflow.api.KeyOrdered;
 import dev.gtflow.api.Pipeline;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.format.BinaryFormat;
+import dev.gtflow.api.format.BinaryRecord;
+import dev.gtflow.api.library.EventWindows;
 import dev.gtflow.api.library.WindowAggregate;
 import dev.gtflow.api.library.Windows;
 import dev.gtflow.api.operator.AsyncOptions;
 import dev.gtflow.client.AsyncProducer;
+import dev.gtflow.client.admin.AdminClient;
+import dev.gtflow.protocol.admin.AccessState;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -39,10 +46,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AsyncCallTest {
   private record Event(String key, long value) {}
 
+  private record ExtendedEvent(Optional<Long> note, String key, long value) {}
+
   private static final Key<String> KEY = Key.ofString("key");
   private static final Codec<Event> EVENTS = Codecs.ofRecord(Event.class);
   private static final int MAX_IN_FLIGHT = 50;
   private static final int MAX_PENDING = 1024;
+  private static final AsyncOptions OPTIONS = AsyncOptions.of(MAX_IN_FLIGHT, Duration.ofSeconds(1));
+  private static final Codec<Event> EXTENDED_EVENTS =
+      Codecs.ofConverted(
+          Codecs.ofRecord(ExtendedEvent.class),
+          event -> new Event(event.key, event.value),
+          event -> new ExtendedEvent(Optional.empty(), event.key, event.value));
+  private static final WindowAggregate<String, Event, Long, Event> COUNT =
+      WindowAggregate.ofCount(EVENTS, (key, window, count) -> new Event(key, count));
 
   private final Simulator simulator = new Simulator(1);
   private final Map<Event, Set<String>> idempotencyKeysByEvent = new HashMap<>();
@@ -87,6 +104,75 @@ class AsyncCallTest {
 
     job.flushChannels();
     assertEachEventOnce(job, MAX_PENDING / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMigrationAndARepartitioningCarryCallsThatHoldAMark(boolean isFused) {
+    Job definition =
+        (pipeline, parameters) -> {
+          Codec<Event> codec =
+              parameters.getBoolean("isExtended", false) ? EXTENDED_EVENTS : EVENTS;
+          pipeline
+              .readEvents(
+                  "in",
+                  BinaryFormat.of(codec, (key, value) -> EVENTS.decode(value, 0, value.length)),
+                  Completeness.<Event>ofPartitions(event -> Instant.ofEpochMilli(event.value), "1"))
+              .keyBy(KEY, Event::key)
+              .sortByTime("sort")
+              .mapAsync("call", EVENTS, OPTIONS, this::startCall)
+              .keyBy(KEY, Event::key)
+              .aggregateWindows("count", EventWindows.ofTumbling(Duration.ofMillis(100)), COUNT)
+              .writeTo("out", orderedBy(KEY).exactlyOnce());
+        };
+    DeployedJob job =
+        new DeployedJob(
+            simulator,
+            definition,
+            new DeployOptions(Map.of(), Optional.of(2), Map.of(), isFused, Map.of()));
+    isServiceDown = true;
+    AsyncProducer producer = job.openProducer("in");
+    producer.append(
+        createEvents(0, 300).stream()
+            .map(event -> encodeRecord("", EVENTS.encode(event)))
+            .toList());
+    producer.append(List.of(encodeRecord(BinaryRecord.MARK_KEY, Codecs.STRING.encode("infinity"))));
+    simulator.runFor(Duration.ofSeconds(3));
+
+    simulator.await(job.startUpgrade(Map.of("isExtended", "true")), TIMEOUT);
+    simulator.await(job.startRepartition(Optional.of(3), Map.of()), TIMEOUT);
+    simulator.runFor(Duration.ofSeconds(3));
+    assertThat(job.readSink("out", EVENTS)).isEmpty();
+
+    isServiceDown = false;
+    job.flushChannels();
+    assertThat(job.readSink("out", EVENTS)).hasSize(30).allMatch(count -> count.value == 10);
+    assertThat(idempotencyKeysByEvent.values()).hasSize(300).allMatch(keys -> keys.size() == 1);
+  }
+
+  @Test
+  void anAdministratorRemovesAPendingCall() {
+    DeployedJob job = deployJob(this::defineCopy, /* isFused= */ true);
+    isServiceDown = true;
+    AsyncProducer producer = job.openProducer("in");
+    appendEvents(producer, 0, 20);
+    simulator.await(producer.flush(), TIMEOUT);
+    AdminClient admin = job.getCluster().startAdminClient();
+    String json =
+        simulator
+            .await(
+                admin.accessState(new AccessState("job", "call", "k0", Optional.empty())), TIMEOUT)
+            .json();
+
+    String edited = json.replaceFirst("(?s)\\{\\s*\"idempotencyKey\".*?}\\s*},", "");
+    simulator.await(
+        admin.accessState(new AccessState("job", "call", "k0", Optional.of(edited))), TIMEOUT);
+    isServiceDown = false;
+    job.flushChannels();
+
+    assertThat(job.readSink("out", EVENTS))
+        .as(json)
+        .containsExactlyInAnyOrderElementsOf(createEvents(1, 20));
   }
 
   @Test
@@ -154,12 +240,7 @@ class AsyncCallTest {
         .aggregateWindows(
             "count",
             Windows.<Event>ofTumbling(event -> 0, Duration.ofDays(1), Duration.ofSeconds(5)),
-            new WindowAggregate<String, Event, Long, Event>(
-                Codecs.LONG,
-                0L,
-                (count, event) -> count + 1,
-                EVENTS,
-                (key, window, count) -> new Event(key, count)))
+            COUNT)
         .writeTo("out", orderedBy(KEY).exactlyOnce());
   }
 
@@ -174,8 +255,7 @@ class AsyncCallTest {
               return new Event(fields[0], Long.parseLong(fields[1]));
             })
         .keyBy(KEY, Event::key)
-        .mapAsync(
-            "call", EVENTS, AsyncOptions.of(MAX_IN_FLIGHT, Duration.ofSeconds(1)), this::startCall);
+        .mapAsync("call", EVENTS, OPTIONS, this::startCall);
   }
 
   private CompletableFuture<Event> startCall(Event event, String idempotencyKey) {
@@ -225,6 +305,12 @@ class AsyncCallTest {
         createEvents(fromIndex, toIndex).stream()
             .map(event -> Bytes.encodeUtf8(event.key + "," + event.value))
             .toList());
+  }
+
+  private static Bytes encodeRecord(String key, byte[] value) {
+    return Bytes.wrap(
+        BinaryRecord.CODEC.encode(
+            new BinaryRecord(0, Optional.of(Codecs.STRING.encode(key)), 0, Optional.of(value))));
   }
 
   private static List<Event> createEvents(int fromIndex, int toIndex) {

@@ -71,7 +71,10 @@ public final class ChainDriver implements TaskComponent {
 
   private final FlushWaiters flushWaiters;
 
+  /** During a reconfiguration, the start of its first time slice. */
   private long lastOpenNanos;
+
+  private boolean wasOpen = true;
   private boolean isContinuationScheduled;
   private long lastInputTurnNanos;
   private int roundsWithoutInput;
@@ -187,9 +190,10 @@ public final class ChainDriver implements TaskComponent {
 
   private void runTimeSlice() {
     long startNanos = loop.nowNanos();
-    if (selector.getPhase().isOpen()) {
+    if (wasOpen) {
       lastOpenNanos = startNanos;
     }
+    wasOpen = selector.getPhase().isOpen();
     long deadlineNanos = startNanos + TIME_SLICE_NANOS;
     // The completion of the checkpoint is an action on the loop, so it resumes the work.
     for (int round = 1; !store.isCheckpointNeeded(); round++) {
