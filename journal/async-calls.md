@@ -25,3 +25,14 @@ Only jobs with idle timers poll the input watermark for their calls.
 ## Checks
 
 Both generated jobs of the simulation draw keyed and unkeyed calls. `AsyncCallTest` covers an outage, a repartitioning and a power loss during one, flushes and idle timers.
+It also carries calls that hold a mark through a migration, a split and a merge.
+
+## Speed
+
+[The manual](../docs/async-calls.md#speed) has the figures. The limit is slots divided by latency, 61,000 calls a second for 3 times 1,024 slots; an overloaded run finished about 58,000.
+
+## Not done
+
+- No run has measured a real HTTP client at the full rate.
+- The mirror of the queues, at most 16 MiB of records and 16 MiB of results for each stage and task, is outside the node's memory budget. A merge of full queues starts above that bound.
+- An upgrade's samples do not pass the stage, so later keyed stages need `--keys-unchanged`.

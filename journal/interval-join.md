@@ -18,4 +18,4 @@ each sink the delays of all joins up to its step, which is more than a sink that
 
 **Speed.** `bench/event-time D interval` makes each record a key of its own, which is the worst case. One run at 50,000 records/s, on cores that were shared with other tests,
 took 35 µs of CPU for each record, and closed a period of 250,000 keys after 19 s. The as-of join, on 1,000 keys, took 5 µs there. That gap has not been profiled, and the
-join has not been timed with few keys. `examples/invoicing` does not use it yet.
+join has not been timed with few keys.

@@ -23,6 +23,9 @@ import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.protocol.admin.AccessState;
 import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.range.RangeMap;
+import dev.gtflow.protocol.range.RangeStep;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
@@ -37,6 +40,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,7 +112,7 @@ class AsyncCallTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aMigrationAndARepartitioningCarryCallsThatHoldAMark(boolean isFused) {
+  void aMigrationARepartitioningASplitAndAMergeCarryCallsThatHoldAMark(boolean isFused) {
     Job definition =
         (pipeline, parameters) -> {
           Codec<Event> codec =
@@ -141,6 +145,9 @@ class AsyncCallTest {
 
     simulator.await(job.startUpgrade(Map.of("isExtended", "true")), TIMEOUT);
     simulator.await(job.startRepartition(Optional.of(3), Map.of()), TIMEOUT);
+    changeRanges(
+        job, ranges -> RangeStep.Begin.createSplit(ranges.get(0), ranges.get(0).range().end() / 2));
+    changeRanges(job, ranges -> RangeStep.Begin.createMerge(ranges.get(1), ranges.get(2)));
     simulator.runFor(Duration.ofSeconds(3));
     assertThat(job.readSink("out", EVENTS)).isEmpty();
 
@@ -280,6 +287,16 @@ class AsyncCallTest {
         };
     return new DeployedJob(
         simulator, job, new DeployOptions(Map.of(), Optional.of(1), Map.of(), isFused, Map.of()));
+  }
+
+  private void changeRanges(
+      DeployedJob job, Function<List<RangeMap.Entry>, RangeStep.Begin> stepFactory) {
+    int groupId = job.getPlan().getChainOf("call").groupId();
+    ClusterView view =
+        job.getCluster().findController().orElseThrow().getNode().getControl().getClusterView();
+    RangeStep.Begin step =
+        stepFactory.apply(view.findJob("job").orElseThrow().getRangeMap(groupId).entries());
+    simulator.await(job.getCluster().startAdminClient().changeRange("job", "call", step), TIMEOUT);
   }
 
   private void assertEachEventOnce(DeployedJob job, int eventCount) {
