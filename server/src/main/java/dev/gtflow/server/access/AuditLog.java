@@ -3,6 +3,7 @@ package dev.gtflow.server.access;
 import dev.gtflow.protocol.admin.AccessState;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.ChangeNode;
+import dev.gtflow.protocol.admin.ChangeRange;
 import dev.gtflow.protocol.admin.DeployJob;
 import dev.gtflow.protocol.admin.FlushJob;
 import dev.gtflow.protocol.admin.Operation;
@@ -79,6 +80,8 @@ public final class AuditLog {
       return "upgrade " + describeJob(request.job().jobId());
     } else if (message instanceof RepartitionJob request) {
       return "repartition " + describeJob(request.job().jobId());
+    } else if (message instanceof ChangeRange request) {
+      return "split or merge ranges of " + describeJob(request.job().jobId());
     } else if (message instanceof ChangeJob request) {
       return formatVerb(request.action()) + " " + describeJob(request.job().jobId());
     } else if (message instanceof ChangeNode request) {

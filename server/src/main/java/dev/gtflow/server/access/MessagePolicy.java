@@ -5,6 +5,7 @@ import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.protocol.admin.AccessState;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.ChangeNode;
+import dev.gtflow.protocol.admin.ChangeRange;
 import dev.gtflow.protocol.admin.CheckHealth;
 import dev.gtflow.protocol.admin.CheckUpgradeSupport;
 import dev.gtflow.protocol.admin.DeployJob;
@@ -134,6 +135,7 @@ public final class MessagePolicy {
     addManagerRule(BackupMessages.BeginRestore.class, BackupMessages.BeginRestore::name);
     addJobIdRule(UpgradeJob.class, request -> request.job().jobId());
     addJobIdRule(RepartitionJob.class, request -> request.job().jobId());
+    addJobIdRule(ChangeRange.class, request -> request.job().jobId());
     addJobIdRule(TrimRequest.class, request -> request.task().jobId());
     addJobIdRule(RetireProducerRequest.class, request -> request.partition().task().jobId());
     addJobIdRule(ListProducersRequest.class, request -> request.partition().task().jobId());
