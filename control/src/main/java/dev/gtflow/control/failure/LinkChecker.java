@@ -10,6 +10,7 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Peer;
@@ -56,6 +57,13 @@ public final class LinkChecker {
   private final Random random;
   private boolean isScheduled;
 
+  /**
+   * Listing them looks up hundreds of nodes, so only a change of the metadata repeats it at once.
+   */
+  private List<NodeInfo> taskPeers = List.of();
+
+  private long taskPeersNanos = Network.NEVER;
+
   public LinkChecker(ControlContext context, ReachabilityTracker reachability) {
     this.context = context;
     this.reachability = reachability;
@@ -73,7 +81,11 @@ public final class LinkChecker {
             MoveAnnouncement.class,
             Permission.NODE,
             (target, announcement) -> forwardToClients(announcement));
-    replica.addListener(this::scheduleProbes);
+    replica.addListener(
+        () -> {
+          taskPeersNanos = Network.NEVER;
+          scheduleProbes();
+        });
   }
 
   private void forwardToClients(MoveAnnouncement announcement) {
@@ -96,9 +108,15 @@ public final class LinkChecker {
   private void probeIdleLinks() {
     isScheduled = false;
     long oldestNanos = context.getLoop().nowNanos() - MAX_IDLE_NANOS;
-    Stream<String> ownerIds =
-        replica.getLocalAssignments().stream().flatMap(owner -> streamOwnerIds(owner.task()));
-    listPeers(Stream.concat(streamStripeServerIds(), ownerIds)).stream()
+    if (taskPeersNanos < oldestNanos) {
+      Stream<String> ownerIds =
+          replica.getLocalAssignments().stream().flatMap(owner -> streamOwnerIds(owner.task()));
+      taskPeers = listPeers(Stream.concat(streamStripeServerIds(), ownerIds));
+      taskPeersNanos = context.getLoop().nowNanos();
+    }
+    // Peers that never answer must not fill every batch.
+    Collections.shuffle(taskPeers, random);
+    taskPeers.stream()
         .filter(
             peer ->
                 context.messenger().getLastReceiveNanos(peer.address()) < oldestNanos

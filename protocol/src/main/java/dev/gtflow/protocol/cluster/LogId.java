@@ -49,7 +49,7 @@ public record LogId(TaskId task, Kind kind, String name) implements Comparable<L
   // An enum's own hash code differs between runs, and a seed must replay the same iteration order.
   @Override
   public int hashCode() {
-    return (task.hashCode() * 31 + name.hashCode()) * 2 + kind.ordinal();
+    return (task.hashCode() * 31 + name.hashCode()) * 3 + kind.ordinal();
   }
 
   @Override

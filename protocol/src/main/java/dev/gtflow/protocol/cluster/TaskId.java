@@ -26,7 +26,7 @@ public record TaskId(long jobId, int groupId, int partition) implements Comparab
 
   @Override
   public int hashCode() {
-    return (Long.hashCode(jobId) * 31 + groupId) * 31 + partition;
+    return (Long.hashCode(jobId) * 31 + groupId) * 1021 + partition;
   }
 
   @Override

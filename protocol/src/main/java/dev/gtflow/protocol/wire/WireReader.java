@@ -81,7 +81,9 @@ public final class WireReader {
   }
 
   public String readString() {
-    return readBytes().decodeUtf8();
+    Bytes encoded = readBytes();
+    // Most logs have an empty name, and identical strings are compared without reading them.
+    return encoded.isEmpty() ? "" : encoded.decodeUtf8();
   }
 
   private int advance(int byteCount) {

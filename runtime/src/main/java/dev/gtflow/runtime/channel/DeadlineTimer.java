@@ -21,8 +21,12 @@ final class DeadlineTimer {
     scheduleAt(loop.nowNanos() + delayNanos);
   }
 
-  void scheduleAligned(long intervalNanos) {
-    scheduleAt((Math.floorDiv(loop.nowNanos(), intervalNanos) + 1) * intervalNanos);
+  /**
+   * Schedules at the next multiple of {@code intervalNanos} of the clock plus {@code offsetNanos}.
+   */
+  void scheduleAligned(long intervalNanos, long offsetNanos) {
+    long nowNanos = loop.nowNanos();
+    scheduleAt(nowNanos + intervalNanos - Math.floorMod(nowNanos + offsetNanos, intervalNanos));
   }
 
   void scheduleAt(long newDeadlineNanos) {

@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.channel;
 
+import dev.gtflow.protocol.env.ClusterClock;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.range.RangeLayout;
@@ -41,6 +42,7 @@ public final class InboundChannel implements CheckpointParticipant {
       RecordConsumer consumer,
       CreditBudget budget,
       DeadlineTimer ackTimer,
+      ClusterClock clock,
       Set<LinkReceiver> changedLinks) {}
 
   private final Map<Integer, LinkReceiver> links = new LinkedHashMap<>();
@@ -60,7 +62,8 @@ public final class InboundChannel implements CheckpointParticipant {
       ChannelContext context,
       ChannelMetrics metrics,
       RecordConsumer consumer,
-      BufferLimit limit) {
+      BufferLimit limit,
+      ClusterClock clock) {
     this.limit = limit;
     EventLoop loop = context.getLoop();
     metrics.inFlightLimitBytes.recordValue(
@@ -77,6 +80,7 @@ public final class InboundChannel implements CheckpointParticipant {
             consumer,
             new CreditBudget(limit, loop, links.values(), usageListener),
             new DeadlineTimer(loop, () -> links.values().forEach(LinkReceiver::sendDelayedAck)),
+            clock,
             changedLinks);
   }
 

@@ -270,10 +270,10 @@ final class LinkReceiver {
     }
   }
 
-  /** Aligned, so that the acknowledgments of a machine's tasks reach a sender together. */
+  /** Aligned, so that the acknowledgments of all tasks share their relays' writes. */
   private void scheduleDelayedAck() {
     long maxDelayNanos = InboundChannel.computeAckDelayNanos(shared.context());
-    shared.ackTimer().scheduleAligned(maxDelayNanos);
+    shared.ackTimer().scheduleAligned(maxDelayNanos, shared.clock().getTickOffsetNanos());
   }
 
   private long getCreditLimit() {

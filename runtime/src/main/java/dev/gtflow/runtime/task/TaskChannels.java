@@ -52,8 +52,8 @@ public final class TaskChannels {
                       batch,
                       (records, count, isComplete) -> onBytesProcessed.accept(records.length())),
               createLimit(
-                  shares.input(),
-                  settings.creditBudgetBytes() / spec.getInboundChannels().size())));
+                  shares.input(), settings.creditBudgetBytes() / spec.getInboundChannels().size()),
+              services.clock()));
     }
     for (ChannelPlan channel : spec.getOutboundChannels()) {
       outboundChannels.add(
