@@ -23,7 +23,7 @@ final class SortBuffer {
   /** Estimates of the heap that the index of a record and a {@link Group} need. */
   private static final int INDEX_BYTES = 24;
 
-  private static final int GROUP_BYTES = 160;
+  private static final int GROUP_BYTES = 200;
 
   /** The bytes of records from which a partition's next file begins. */
   private static final long FILE_BYTES = 256L << 20;
@@ -43,7 +43,8 @@ final class SortBuffer {
 
   private static final class Partition {
     final @Nullable Object value;
-    final Map<@Nullable Object, Group> groups = new HashMap<>();
+    final KeyIndex keyIndex = new KeyIndex();
+    final List<Group> groups = new ArrayList<>();
     long byteCount;
     int recordCount;
 
@@ -74,18 +75,16 @@ final class SortBuffer {
     long timeMicros = format.getTimeMicros(record);
     Partition partition = findPartition(timeMicros);
     Object key = format.getKey(record);
-    Group group = partition.groups.get(key);
-    if (group == null) {
-      group = new Group(key, groupCount++);
-      partition.groups.put(key, group);
+    int groupIndex = partition.keyIndex.findOrAddKey(key, groupCount);
+    if (groupIndex == groupCount) {
+      partition.groups.add(new Group(key, groupCount++));
     }
     if (recordCount == addresses.length) {
       addresses = Arrays.copyOf(addresses, recordCount + recordCount / 2);
       groupIndexes = Arrays.copyOf(groupIndexes, addresses.length);
     }
     addresses[recordCount] = slabs.addRecord(position, timeMicros, record);
-    groupIndexes[recordCount++] = group.index;
-    group.recordCount++;
+    groupIndexes[recordCount++] = groupIndex;
     partition.recordCount++;
     partition.byteCount += record.getLength();
   }
@@ -102,16 +101,21 @@ final class SortBuffer {
 
   /** Writes the files in parallel, after a counting sort that moves only addresses. */
   List<DataFile> writeFiles(ExecutorService executor) {
+    int[] recordCounts = new int[groupCount];
+    for (int index = 0; index < recordCount; index++) {
+      recordCounts[groupIndexes[index]]++;
+    }
     int[] nextIndexes = new int[groupCount];
     long[] sortedAddresses = new long[recordCount];
     List<Supplier<DataFile>> writes = new ArrayList<>();
     int endIndex = 0;
     for (Partition partition : partitions.values()) {
-      List<Group> groups = new ArrayList<>(partition.groups.values());
+      List<Group> groups = partition.groups;
       groups.sort(Comparator.comparing(group -> group.key, format.createKeyComparator()));
       int firstIndex = endIndex;
       for (Group group : groups) {
         group.firstIndex = endIndex;
+        group.recordCount = recordCounts[group.index];
         nextIndexes[group.index] = endIndex;
         endIndex += group.recordCount;
       }
