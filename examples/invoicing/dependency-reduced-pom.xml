@@ -153,6 +153,7 @@
     </dependency>
   </dependencies>
   <properties>
+    <checkstyle.excludeGeneratedSources>true</checkstyle.excludeGeneratedSources>
     <protobuf.version>4.32.1</protobuf.version>
   </properties>
 </project>
