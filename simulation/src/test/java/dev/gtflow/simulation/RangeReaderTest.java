@@ -1,0 +1,213 @@
+package dev.gtflow.simulation;
+
+import static dev.gtflow.simulation.RangeTestJob.assertCounts;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.client.AsyncProducer;
+import dev.gtflow.client.AsyncReader;
+import dev.gtflow.client.Cursor;
+import dev.gtflow.client.ReaderOptions;
+import dev.gtflow.client.SinkBatch;
+import dev.gtflow.client.TimeCursors;
+import dev.gtflow.client.backup.BackupRepository;
+import dev.gtflow.protocol.admin.ChangeJob;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.read.ReadRequest;
+import dev.gtflow.simulation.RangeTestJob.Read;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Cursors, trims and readers of single partitions across splits and merges. */
+class RangeReaderTest {
+  private static final ReaderOptions TO_END = ReaderOptions.TO_END;
+
+  private final RangeTestJob job = new RangeTestJob(2, Map.of());
+  private final AsyncProducer producer = job.job.openProducer(RangeTestJob.SOURCE);
+
+  /** Sends five rounds. The third change joins keys of both initial partitions. */
+  private void sendDuringChanges() {
+    job.sendLines(producer);
+    job.splitRange(0);
+    job.sendLines(producer);
+    job.splitRange(2);
+    job.sendLines(producer);
+    job.mergeRanges(1);
+    job.sendLines(producer);
+    job.splitRange(1);
+    job.sendLines(producer);
+    job.waitForLayout(layout -> layout.changes().isEmpty());
+  }
+
+  @Test
+  void continuesFromTheCursorAfterEachBatch() {
+    sendDuringChanges();
+    List<String> records = new ArrayList<>();
+    Read read = job.readBatches(TO_END, 1);
+    while (!read.records().isEmpty()) {
+      records.addAll(read.records());
+      read = job.readBatches(TO_END.withCursor(read.cursor()), 1);
+    }
+
+    assertThat(read.failure()).isEmpty();
+    assertCounts(records, 1, 5);
+    assertThat(read.cursor().offsets()).hasSize(4);
+  }
+
+  @Test
+  void cursorBeforeReturnedBatchesRepeatsExactlyThose() {
+    sendDuringChanges();
+    AsyncReader reader = job.job.followSink(RangeTestJob.SINK);
+    List<SinkBatch> batches = new ArrayList<>();
+    while (batches.stream().mapToInt(SinkBatch::recordCount).sum() < 5 * RangeTestJob.KEY_COUNT) {
+      job.await(reader.whenReadable());
+      batches.add(reader.pollBatch().orElseThrow());
+    }
+
+    for (int index = 0; index < batches.size(); index++) {
+      List<SinkBatch> rest = batches.subList(index, batches.size());
+      assertThat(job.readFrom(reader.getCursorBefore(rest)).records())
+          .containsExactlyInAnyOrderElementsOf(
+              rest.stream().flatMap(batch -> batch.decode(Codecs.STRING).stream()).toList());
+    }
+  }
+
+  @Test
+  void trimDeletesFinishedRangesAndOnlyEarlierCursorsFail() {
+    job.sendLines(producer);
+    Cursor early = job.readToEnd(TO_END).cursor();
+    job.sendLines(producer);
+    Cursor beforeChanges = job.readToEnd(TO_END).cursor();
+    job.splitRange(0);
+    job.mergeRanges(1);
+    job.trimSink(beforeChanges);
+    job.waitForLayout(layout -> layout.changes().isEmpty() && layout.sealedRanges().isEmpty());
+    job.sendLines(producer);
+
+    assertCounts(job.readFrom(beforeChanges).records(), 3, 3);
+    assertCounts(job.readToEnd(TO_END).records(), 3, 3);
+    assertThat(job.tryRead(TO_END.withCursor(early)).failure().map(RequestException::getCode))
+        .contains(ReadRequest.CURSOR_TRIMMED);
+  }
+
+  @Test
+  void trimDeletesThePartitionsThatAFrontierOmits() {
+    sendDuringChanges();
+    Cursor cursor = job.readToEnd(TO_END).cursor();
+    job.sendLines(producer);
+
+    job.trimSink(cursor);
+
+    assertCounts(job.readToEnd(TO_END).records(), 6, 6);
+    job.waitForLayout(layout -> layout.sealedRanges().isEmpty());
+    assertCounts(job.readFrom(cursor).records(), 6, 6);
+  }
+
+  @Test
+  void timeCursorSkipsEarlierRanges() {
+    sendDuringChanges();
+    job.simulator.runFor(Duration.ofSeconds(30));
+    Instant time =
+        Instant.ofEpochMilli(job.cluster.getNodes().get(0).getProcess().getWallClockMillis());
+    job.sendLines(producer);
+    job.mergeRanges(0);
+    job.sendLines(producer);
+
+    Cursor cursor = job.await(TimeCursors.findCursor(job.watchRoutes(), RangeTestJob.SINK, time));
+
+    assertCounts(job.readFrom(cursor).records(), 6, 7);
+  }
+
+  @Test
+  void partitionReadersFollowSplitsAndStopWhereKeysPassBetweenThem() {
+    List<Cursor> cursors = new ArrayList<>();
+    IntStream.range(0, 2)
+        .forEach(number -> cursors.add(job.readToEnd(selectPartition(number)).cursor()));
+    sendDuringChanges();
+
+    List<String> records = new ArrayList<>();
+    // Both stop at the merge, and at the split that returns keys to the second.
+    for (int stopCount = 0; stopCount <= 2; stopCount++) {
+      for (int number = 0; number < 2; number++) {
+        Read read = job.tryRead(selectPartition(number).withCursor(cursors.get(number)));
+        records.addAll(read.records());
+        assertThat(read.failure().map(RequestException::getCode))
+            .isEqualTo(
+                stopCount < 2 ? Optional.of(ReadRequest.PARTITIONS_CHANGED) : Optional.empty());
+        cursors.set(number, read.failure().map(RangeReaderTest::parseCursor).orElse(read.cursor()));
+      }
+    }
+
+    assertCounts(records, 1, 5);
+    assertThat(
+            job.tryRead(selectPartition(1).withCursor(cursors.get(0)))
+                .failure()
+                .map(RequestException::getCode))
+        .contains(ReadRequest.INVALID_CURSOR);
+  }
+
+  @Test
+  void laterPartitionReadersShareTheEarlierRangesAndTrimOnlyTheirOwn() {
+    sendDuringChanges();
+    List<Read> reads =
+        IntStream.range(0, 4).mapToObj(number -> job.readToEnd(selectPartition(number))).toList();
+    List<String> all = job.readToEnd(TO_END).records();
+    assertThat(reads.stream().flatMap(read -> read.records().stream()))
+        .containsExactlyInAnyOrderElementsOf(all);
+
+    assertThatThrownBy(() -> job.trimSink(reads.get(3).cursor()))
+        .hasMessageContaining("hold older records");
+    job.trimSink(reads.get(0).cursor());
+
+    assertThat(job.readToEnd(TO_END).records())
+        .containsExactlyInAnyOrderElementsOf(
+            all.stream().filter(record -> !reads.get(0).records().contains(record)).toList());
+  }
+
+  @Test
+  void restoredJobHasTheSealedRangesAndRefusesLaterCursors() {
+    sendDuringChanges();
+    Cursor before = job.readBatches(TO_END, 5).cursor();
+    List<String> rest = job.readFrom(before).records();
+    Cursor atCut = job.readToEnd(TO_END).cursor();
+    BackupRepository repository = new BackupRepository(new MemoryStore());
+    job.await(job.cluster.startBackupClient(repository).backUpJob(RangeTestJob.NAME));
+    job.mergeRanges(0);
+    Cursor afterChange = job.readFrom(atCut).cursor();
+    job.sendLines(producer);
+    Cursor afterRecords = job.readFrom(atCut).cursor();
+    job.await(job.job.startChange(ChangeJob.Action.DELETE));
+
+    job.await(
+        job.cluster
+            .startBackupClient(repository)
+            .restoreJob(Optional.empty(), RangeTestJob.NAME, false));
+    assertThat(job.readFrom(before).records()).containsExactlyInAnyOrderElementsOf(rest);
+    job.await(job.postLines());
+    // The child gets the number that the original job gave to another range.
+    job.mergeRanges(2);
+    job.await(job.postLines());
+
+    assertCounts(job.readToEnd(TO_END).records(), 1, 7);
+    assertCounts(job.readFrom(atCut).records(), 6, 7);
+    assertCounts(job.readFrom(afterChange).records(), 6, 7);
+    assertThat(job.tryRead(TO_END.withCursor(afterRecords)).failure().orElseThrow())
+        .hasMessageContaining("written after backup");
+  }
+
+  private static ReaderOptions selectPartition(int number) {
+    return TO_END.withPartitions(Set.of(number));
+  }
+
+  private static Cursor parseCursor(RequestException failure) {
+    return Cursor.decode(String.valueOf(failure.getMessage()).replaceAll(".* ", ""));
+  }
+}
