@@ -94,7 +94,7 @@ final class RangeChanger {
                 loopCount == 0 ? Optional.empty() : Optional.of("a split or merge is unfinished"));
   }
 
-  private Optional<JobInfo> findJob() {
+  Optional<JobInfo> findJob() {
     return cluster.findController().flatMap(node -> node.getView().findJob(jobName));
   }
 

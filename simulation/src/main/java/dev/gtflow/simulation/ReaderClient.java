@@ -7,11 +7,14 @@ import dev.gtflow.client.Cursor;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.client.route.ClusterConnection;
+import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.range.HashRange;
+import dev.gtflow.protocol.range.RangeTable;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.simulation.JobHistory.SinkRead;
 import dev.gtflow.simulator.SimulatedProcess;
@@ -125,6 +128,26 @@ final class ReaderClient {
     replaceProcess();
   }
 
+  /** Each partition of a frontier is the last begun or the last with a record for some hash. */
+  private static void checkFrontier(SinkState sink, Cursor cursor) {
+    Map<TaskId, HashRange> frontier = cursor.ranges().frontier();
+    frontier.forEach(
+        (task, range) -> {
+          RangeTable<Boolean> isSuperseded = new RangeTable<>(false);
+          frontier.forEach(
+              (later, laterRange) -> {
+                if (later.groupId() == task.groupId()
+                    && later.partition() > task.partition()
+                    && cursor.historyIds().containsKey(later)) {
+                  isSuperseded.updateValues(laterRange, unused -> true);
+                }
+              });
+          if (!isSuperseded.hasValue(range, value -> !value)) {
+            throw new Violation("a cursor of " + sink.name + " keeps the finished task " + task);
+          }
+        });
+  }
+
   private void handleBatch(
       EventLoop loop, SinkState sink, AsyncReader reader, Optional<SinkBatch> batch) {
     if (batch.isEmpty()) {
@@ -142,7 +165,9 @@ final class ReaderClient {
     if (sink.recordCount > history.getRecordCount(sink.name)) {
       throw new Violation("a reader of " + sink.name + " received a record twice");
     }
-    sink.cursor = Optional.of(reader.getCursor());
+    Cursor cursor = Cursor.decode(reader.getCursor().encode());
+    checkFrontier(sink, cursor);
+    sink.cursor = Optional.of(cursor);
     readNext(loop, sink, reader);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.admin.AdminClient;
+import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
@@ -48,6 +49,7 @@ final class Workload {
   private final List<ProducerClient> producers = new ArrayList<>();
   private final List<ProducerInput> inputs = new ArrayList<>();
   private @Nullable RangeChanger rangeChanger;
+  private @Nullable PartitionReaders partitionReaders;
   private @Nullable ReaderClient reader;
   private @Nullable HttpProducerClient httpProducer;
   private Duration recordCost = Duration.ZERO;
@@ -151,8 +153,21 @@ final class Workload {
     }
     if (rangeChanger == null) {
       rangeChanger = new RangeChanger(simulator, cluster, job.getJobName());
+      rangeChanger.findJob().ifPresent(this::startRangeClients);
     }
     rangeChanger.changeRangesFor(duration);
+  }
+
+  private void startRangeClients(JobInfo deployed) {
+    RandomGenerator random = simulator.createRandom();
+    new BookmarkClient(cluster, inputs.get(0), random);
+    List<String> sinks =
+        history.listSinks().stream()
+            .filter(sink -> !sink.equals(RetainedRead.SINK.getName()))
+            .toList();
+    partitionReaders =
+        new PartitionReaders(
+            cluster, history, sinks.get(random.nextInt(sinks.size())), deployed, random);
   }
 
   private void stopRangeChanges() {
@@ -167,6 +182,9 @@ final class Workload {
       return 0;
     }
     waitUntilClear(rangeChanger::findLeftover, OPERATION_TIMEOUT);
+    if (partitionReaders != null) {
+      waitUntilClear(partitionReaders::findMissingRecords, OPERATION_TIMEOUT);
+    }
     return rangeChanger.getChangeCount();
   }
 

@@ -4,6 +4,7 @@ import static dev.gtflow.simulation.RangeTestJob.assertCounts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.client.AsyncReader;
 import dev.gtflow.client.ProducerOptions;
@@ -14,6 +15,7 @@ import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.range.RangeLayout;
 import dev.gtflow.protocol.range.RangeMap;
+import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.simulator.SimulatedProcess;
 import java.time.Duration;
@@ -23,6 +25,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
@@ -74,6 +77,34 @@ class RangeLeftoverTest {
     assertThat(job.await(exchangeBookmark(job, Optional.empty()))).contains("position");
   }
 
+  @Test
+  void otherKeysContinueWhileAParentDelaysItsChildren() {
+    RangeTestJob job = new RangeTestJob(2, Map.of());
+    AsyncProducer producer = job.job.openProducer(RangeTestJob.SOURCE);
+    job.sendLines(producer);
+    job.await(job.postLines());
+    Bytes slowLine = Bytes.encodeUtf8(RangeTestJob.SLOW_KEY);
+    int slowPartition = Partitioner.computePartition(slowLine.array(), 0, slowLine.length(), 2);
+    ReaderOptions otherKeys = ReaderOptions.TO_END.withPartitions(Set.of(1 - slowPartition));
+    RangeTestJob.Read before = job.readToEnd(otherKeys);
+    producer.append(List.of(slowLine));
+    job.simulator.runFor(Duration.ofMillis(500));
+    CompletableFuture<Void> split = job.startSplit(slowPartition);
+    job.waitForLayout(layout -> layout.map().version() == 1);
+    job.simulator.runFor(Duration.ofMillis(200));
+
+    producer.append(RangeTestJob.createLines());
+    CompletableFuture<Long> post = job.postLines();
+    job.simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(job.readToEnd(otherKeys.withCursor(before.cursor())).records())
+        .hasSameSizeAs(before.records());
+    assertThat(split).isNotDone();
+    job.await(post);
+    job.await(producer.flush());
+    assertCounts(job.readToEnd(ReaderOptions.TO_END).records(), 1, 4);
+  }
+
   private static void checkSizes(int changeCount) {
     RangeTestJob job = new RangeTestJob(4, Map.of(RangeTestJob.SINK, RETENTION.toMillis()));
     AsyncProducer producer = job.job.openProducer(RangeTestJob.SOURCE);
@@ -92,7 +123,7 @@ class RangeLeftoverTest {
     applyChanges(job, changeCount, sendRounds);
     Sizes end = measureSizes(job, producer, follower);
 
-    System.out.println("SIZES " + start + " " + end + " " + job.getLayout());
+    System.out.println("sizes before and after: " + start + ", " + end);
     assertCounts(records, 1, 2 * (10 + changeCount) + 2);
     assertThat(end.taskCount()).isEqualTo(start.taskCount());
     assertThat(end.logCount()).isLessThanOrEqualTo(start.logCount());

@@ -32,6 +32,7 @@ import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.server.relay.NumberedRecords;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,11 @@ final class RangeTestJob {
   static final String NAME = "job";
   static final String SOURCE = "in";
   static final String SINK = "out";
+
+  /** A line with this key blocks its task, and has no output. */
+  static final String SLOW_KEY = "slow";
+
+  static final Duration SLOW_KEY_COST = Duration.ofSeconds(8);
 
   private static final Key<String> KEY = Key.ofString("key");
   private static final Output<String> COUNTS = new Output<>("counts", Codecs.STRING);
@@ -72,7 +78,7 @@ final class RangeTestJob {
                     .process(
                         "count",
                         Guarantee.orderedBy(KEY).exactlyOnce(),
-                        RangeTestJob::createCounter,
+                        this::createCounter,
                         COUNTS)
                     .get(COUNTS)
                     .writeTo(SINK, Guarantee.orderedBy(KEY).exactlyOnce()),
@@ -200,10 +206,14 @@ final class RangeTestJob {
     return readToEnd(ReaderOptions.TO_END.withCursor(cursor));
   }
 
-  private static OneInputOperator<Text> createCounter(KeyedContext<String> context) {
+  private OneInputOperator<Text> createCounter(KeyedContext<String> context) {
     ValueState<Long> count = context.getValueState("count", Codecs.LONG);
     Emitter<String> output = context.getEmitter(COUNTS);
     return line -> {
+      if (line.toString().equals(SLOW_KEY)) {
+        simulator.chargeTime(SLOW_KEY_COST.toNanos());
+        return;
+      }
       count.set(count.getOrDefault(0L) + 1);
       output.emit(line + "," + count.get());
     };

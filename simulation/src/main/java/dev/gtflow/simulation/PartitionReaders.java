@@ -1,0 +1,129 @@
+package dev.gtflow.simulation;
+
+import dev.gtflow.api.internal.plan.JobEndpoints;
+import dev.gtflow.client.AsyncReader;
+import dev.gtflow.client.Cursor;
+import dev.gtflow.client.ReaderOptions;
+import dev.gtflow.client.SinkBatch;
+import dev.gtflow.client.route.ClusterConnection;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.Futures;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.read.ReadRequest;
+import dev.gtflow.runtime.route.RouteService;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/**
+ * Follows one sink with a reader for each of its initial partitions, through all splits and merges.
+ * Together they must get each offset once, also when they restart from their cursors.
+ */
+final class PartitionReaders {
+  /** In this many batches, a reader restarts once. */
+  private static final int BATCHES_PER_RESTART = 20;
+
+  private final ClusterConnection connection;
+  private final JobHistory history;
+  private final String sinkName;
+  private final RandomGenerator random;
+  private final Map<TaskId, Long> endOffsets = new HashMap<>();
+  private long recordCount;
+
+  /** An upgrade that mixes the keys in a new generation needs readers with other numbers. */
+  private boolean isRenumbered;
+
+  PartitionReaders(
+      SimulatedCluster cluster,
+      JobHistory history,
+      String sinkName,
+      JobInfo job,
+      RandomGenerator random) {
+    this.history = history;
+    this.sinkName = sinkName;
+    this.random = random;
+    connection = cluster.connect(cluster.startClient(Permission.READ));
+    JobEndpoints.Generation first =
+        RouteService.describeEndpoints(job).sinks().stream()
+            .filter(sink -> sink.name().equals(sinkName))
+            .findAny()
+            .orElseThrow()
+            .generations()
+            .get(0);
+    Cursor start =
+        new Cursor(job.id(), sinkName, Map.of(new TaskId(job.id(), first.groupId(), 0), 0L));
+    for (int number = 0;
+        number < job.getGroup(first.groupId()).getLayout().initialPartitionCount();
+        number++) {
+      startReader(number, start);
+    }
+  }
+
+  /** Describes records that other readers have seen, and these have not. */
+  Optional<String> findMissingRecords() {
+    long expectedCount = history.getRecordCount(sinkName);
+    return isRenumbered || recordCount >= expectedCount
+        ? Optional.empty()
+        : Optional.of(
+            "the readers of single partitions of %s have %d of %d records"
+                .formatted(sinkName, recordCount, expectedCount));
+  }
+
+  private void startReader(int number, Cursor cursor) {
+    ReaderOptions options = ReaderOptions.FOLLOW.withPartitions(Set.of(number)).withCursor(cursor);
+    readNext(number, new AsyncReader(connection, history.getJobName(), sinkName, options));
+  }
+
+  private void readNext(int number, AsyncReader reader) {
+    // A separate action, because a future would swallow a violation.
+    Futures.onCompletion(
+        reader.readNext(),
+        (batch, failure) ->
+            connection
+                .getLoop()
+                .execute(
+                    () -> {
+                      if (failure == null) {
+                        handleBatch(number, reader, batch.orElseThrow());
+                      } else {
+                        handleFailure(number, RequestException.from(failure));
+                      }
+                    }));
+  }
+
+  private void handleBatch(int number, AsyncReader reader, SinkBatch batch) {
+    TaskId task = new TaskId(0, batch.groupId(), batch.partition());
+    long expectedOffset = endOffsets.getOrDefault(task, 0L);
+    if (batch.firstOffset() != expectedOffset) {
+      throw new Violation(
+          "the reader of partition %d of %s got offset %d of task %s, expected %d"
+              .formatted(number, sinkName, batch.firstOffset(), task, expectedOffset));
+    }
+    endOffsets.put(task, expectedOffset + batch.recordCount());
+    recordCount += batch.recordCount();
+    if (random.nextInt(BATCHES_PER_RESTART) == 0) {
+      Cursor cursor = Cursor.decode(reader.getCursor().encode());
+      reader.close();
+      startReader(number, cursor);
+    } else {
+      readNext(number, reader);
+    }
+  }
+
+  private void handleFailure(int number, RequestException failure) {
+    String message = String.valueOf(failure.getMessage());
+    if (!failure.getCode().equals(ReadRequest.PARTITIONS_CHANGED)) {
+      throw new Violation(
+          "the reader of partition " + number + " of " + sinkName + " failed: " + message);
+    }
+    if (message.contains("with the same partitions")) {
+      startReader(number, Cursor.decode(message.substring(message.lastIndexOf(' ') + 1)));
+    } else {
+      isRenumbered = true;
+    }
+  }
+}
