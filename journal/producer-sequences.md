@@ -62,7 +62,7 @@ A job that was repartitioned before the upgrade still has its retired tasks prob
 
 That removes the logged byte for each record and the bitmaps of missing records: a range lacks a suffix, so one number describes it, in any later
 range map. But `OpenRequests` is about as long as the `TransferTable` that it replaces, and `RelayOutbox` kept its queues, so the expected deletion did not happen.
-`LegacyTransfers` converts the old section. A relay still restarts when the range map changes.
+`LegacyTransfers` converts the old section. A relay [reroutes its queues](range-cursors.md#producers) when the range map changes.
 
 ## Kafka
 

@@ -19,11 +19,17 @@ import java.util.function.Consumer;
 final class PartitionQueue {
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
-  /** Only an open queue makes batches. The others hold only the records of replaced queues. */
+  /** Only an open queue sends its records. */
   enum State {
     UNCLAIMED,
     CLAIMING,
-    OPEN
+    /** Is claiming the child of open queues, so nothing of earlier relays is left to resolve. */
+    REPLACING,
+    OPEN;
+
+    boolean acceptsRecords() {
+      return this == REPLACING || this == OPEN;
+    }
   }
 
   /** A length-prefixed record that has {@code sequence} in the relay's stream. */

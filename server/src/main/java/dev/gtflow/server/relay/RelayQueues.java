@@ -130,7 +130,7 @@ final class RelayQueues {
   }
 
   /**
-   * Returns whether each of the queues is open, and holds less than its share of {@code
+   * Returns whether each of the queues takes records, and holds less than its share of {@code
    * limitBytes}. An empty one has capacity even without memory, so that stalled ones cannot block
    * it.
    */
@@ -138,7 +138,7 @@ final class RelayQueues {
     long shareBytes = Math.min(limitBytes, memory.getAvailableBytes()) / queues.size();
     return indexes.stream()
         .mapToObj(queues::get)
-        .allMatch(queue -> queue.state == State.OPEN && queue.getByteCount() <= shareBytes);
+        .allMatch(queue -> queue.state.acceptsRecords() && queue.getByteCount() <= shareBytes);
   }
 
   /**
@@ -215,11 +215,20 @@ final class RelayQueues {
       queues.add(kept == null ? createQueue(entry) : kept);
     }
     for (PartitionQueue parent : replaced.values()) {
-      if (parent.state != State.UNCLAIMED) {
-        context.executeOnMainLoop(() -> forwarder.join().removePartition(parent.task));
-        queues.stream()
-            .filter(queue -> queue.range.overlaps(parent.range))
-            .forEach(this::claimTask);
+      context.executeOnMainLoop(() -> forwarder.join().removePartition(parent.task));
+    }
+    for (PartitionQueue queue : queues) {
+      List<State> parentStates =
+          replaced.values().stream()
+              .filter(parent -> parent.range.overlaps(queue.range))
+              .map(parent -> parent.state)
+              .toList();
+      if (parentStates.stream().anyMatch(state -> state != State.UNCLAIMED)) {
+        claimTask(queue);
+        queue.state =
+            parentStates.stream().allMatch(State::acceptsRecords)
+                ? State.REPLACING
+                : State.CLAIMING;
       }
     }
     rerouteRecords(replaced.values(), new RangeTable<>(ProducerPosition.START));

@@ -27,8 +27,8 @@ public record JobEndpoints(
   /** What one migration did to a sink, or to the class names of a source. */
   public record SchemaChange(String sinkName, Migration migration, Schema from, Schema to) {}
 
-  /** The task group that hosted a source or sink between two repartitionings. */
-  public record Generation(int groupId, int partitionCount) {}
+  /** The task group that hosted a source or sink between two changes that replaced all tasks. */
+  public record Generation(int groupId) {}
 
   /**
    * A source or a sink.
@@ -110,7 +110,7 @@ public record JobEndpoints(
                     TypedSources.describeRule(definition.plan().graph(), stage),
                     isKeyEventTimeProducer(definition.plan().graph(), stage),
                     listChains(definition, stage, history).stream()
-                        .map(chain -> new Generation(chain.groupId(), chain.partitionCount()))
+                        .map(chain -> new Generation(chain.groupId()))
                         .distinct()
                         .toList()))
         .toList();
