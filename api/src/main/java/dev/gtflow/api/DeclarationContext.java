@@ -7,6 +7,7 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StateSpec;
 import dev.gtflow.api.internal.operator.InternalStates;
+import dev.gtflow.api.internal.operator.VersionTable;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.IdleTimer;
 import dev.gtflow.api.operator.KeyedContext;
@@ -112,6 +113,12 @@ final class DeclarationContext implements KeyedContext<Object>, InternalStates {
   @SuppressWarnings("unchecked")
   public <T> ListState<T> getInternalList(String name, Codec<T> elementCodec) {
     return createHandle(ListState.class);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <V> VersionTable<V> getVersionTable(String name, Codec<V> codec) {
+    return createHandle(VersionTable.class);
   }
 
   @Override

@@ -412,8 +412,9 @@ final class MarkTracker {
       return;
     }
     isLoaded = true;
-    loadEntries(kind -> kind == Kind.ROW);
     loadTimes();
+    vertices.values().forEach(this::updateTableKeys);
+    loadEntries(kind -> kind == Kind.ROW);
     for (Vertex vertex : vertices.values()) {
       if (vertex.runner.getOperator() instanceof ProgressOperator<?> operator) {
         // Not every upgrade drains, and the next one may add a producer again.
@@ -447,11 +448,9 @@ final class MarkTracker {
       return false;
     }
     if (entry.kind() == Kind.ROW) {
-      // After an upgrade, the table's key selector may fail on a stored row.
-      return vertex.runner.tryProcessRow(
-          getRowCodec(vertex).decode(entry.row(), 0, entry.row().length),
-          () -> indexRow(vertex, name, entry.row().length),
-          rangeIndex == 0);
+      // Earlier releases kept the rows of broadcast tables in these entries.
+      restoreRow(vertex, (Event<?>) getRowCodec(vertex).decode(entry.row(), 0, entry.row().length));
+      return false;
     }
     vertex.storedFinalMillis.accept(value);
     return isOwn;
@@ -539,23 +538,32 @@ final class MarkTracker {
   }
 
   private void storeRow(Vertex vertex, Event<?> version) {
-    byte[] row = getRowCodec(vertex).encode(version);
-    Text name = new EventTimeEntry(Kind.ROW, vertex.stage.name(), 0, 0, 0, row).encodeName();
     Runnable addRow =
         () -> {
           EventTimers.requireIncompleteTime(vertex.runner, version);
-          indexRow(vertex, name, row.length);
+          addRow(vertex, version);
         };
-    if (vertex.runner.tryProcessRow(version, addRow, rangeIndex == 0)) {
-      entries.setEntry(name, 0L);
+    vertex.runner.tryProcessRow(version, addRow, rangeIndex == 0);
+  }
+
+  /** An upgrade may have changed the key selector of a broadcast table. */
+  private void updateTableKeys(Vertex vertex) {
+    if (vertex.runner.getOperator() instanceof BroadcastJoinOperator<?, ?, ?, ?, ?> join
+        && !vertex.runner.getUpdatePass().isComplete()) {
+      join.removeRekeyedRows().forEach(version -> restoreRow(vertex, version));
+      vertex.runner.getUpdatePass().markComplete();
     }
   }
 
-  /** A row is the end of its entry's name. */
-  private void indexRow(Vertex vertex, Text name, int rowLength) {
-    entries.addIndexBytes(
-        ((BroadcastJoinOperator<?, ?, ?, ?, ?>) vertex.runner.getOperator())
-            .indexRow(name.slice(name.getLength() - rowLength, name.getLength())));
+  /** The present key selector may fail on a stored row. */
+  private void restoreRow(Vertex vertex, Event<?> version) {
+    vertex.runner.tryProcessRow(version, () -> addRow(vertex, version), rangeIndex == 0);
+  }
+
+  @SuppressWarnings("unchecked") // The version comes from the codec of the stage's second input.
+  private static void addRow(Vertex vertex, Event<?> version) {
+    ((BroadcastJoinOperator<?, ?, Object, ?, ?>) vertex.runner.getOperator())
+        .addRow((Event<Object>) version);
   }
 
   private Codec<Object> getRowCodec(Vertex vertex) {

@@ -8,6 +8,7 @@ import dev.gtflow.api.internal.graph.StateSpec;
 import dev.gtflow.api.internal.operator.InternalStates;
 import dev.gtflow.api.internal.operator.RestoreHandler;
 import dev.gtflow.api.internal.operator.StateEditHandler;
+import dev.gtflow.api.internal.operator.VersionTable;
 import dev.gtflow.api.internal.plan.StageCode;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.IdleTimer;
@@ -68,6 +69,8 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
   /** The handler's pass over the keys. */
   private @Nullable KeyScan updateScan;
 
+  private final UpdatePass updatePass;
+
   private boolean isUpdateComplete;
   private long unvisitedKeyCount;
 
@@ -107,6 +110,12 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
     }
     restoreHandler =
         operator instanceof RestoreHandler restorer && restorer.mayNeedUpdates() ? restorer : null;
+    updatePass =
+        new UpdatePass(
+            invocation.store,
+            StateNames.ofState(stage, "#update-pass"),
+            environment.getDeploymentId(),
+            invocation.hashRange);
     if (operator instanceof StateEditHandler handler) {
       invocation.store.setEditHandler(stage.name(), handler);
     }
@@ -143,6 +152,10 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
 
   Operator getOperator() {
     return operator;
+  }
+
+  UpdatePass getUpdatePass() {
+    return updatePass;
   }
 
   StageTimers getTimers() {
@@ -200,6 +213,10 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
       return false;
     }
     if (updateScan == null) {
+      isUpdateComplete = updatePass.isComplete();
+      if (isUpdateComplete) {
+        return false;
+      }
       updateScan = new KeyScan(invocation.store);
       unvisitedKeyCount = invocation.store.getKeyCount();
     }
@@ -209,6 +226,7 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
     for (int count = 0; count < KEYS_PER_UPDATE_STEP; count++) {
       isUpdateComplete = !updateScan.trySelectNextKey();
       if (isUpdateComplete) {
+        updatePass.markComplete();
         return false;
       }
       byte[] key = store.copyCurrentKey();
@@ -324,6 +342,14 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
         .store
         .getInternalColumns()
         .createList(StateNames.ofState(stage, name), elementCodec);
+  }
+
+  @Override
+  public <V> VersionTable<V> getVersionTable(String name, Codec<V> codec) {
+    return invocation
+        .store
+        .getInternalColumns()
+        .createTable(StateNames.ofState(stage, name), codec);
   }
 
   @Override

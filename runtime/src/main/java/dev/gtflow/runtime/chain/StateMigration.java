@@ -219,6 +219,19 @@ public final class StateMigration {
       return;
     }
     String oldName = oldStage.name() + newName.substring(newStage.name().length());
+    if (InternalColumns.isTable(newName)) {
+      List<Schema> newSchemas = to.codecs().stream().map(Codec::getSchema).toList();
+      Schema oldVersion = oldStage.inputs().get(1).requiredType().element();
+      addCopier(
+          source.getInternalColumns().createColumn(oldName, new RawCodec(oldVersion)),
+          to,
+          createEntryConverter(
+              List.of(newSchemas.get(0), newSchemas.get(1), oldVersion),
+              newSchemas,
+              newName,
+              to.codecs()));
+      return;
+    }
     Schema newSchema = to.codecs().get(0).getSchema();
     Optional<Schema> oldSchema =
         InternalColumns.isList(newName)
@@ -300,7 +313,7 @@ public final class StateMigration {
     return entry -> {
       List<Object> converted = new ArrayList<>();
       for (int index = 0; index < entry.size(); index++) {
-        // Only the position of an ordered map's entry is not in its encoded form.
+        // Only the position of an ordered map's entry, and the id of a table's, are not encoded.
         byte[] stored =
             entry.get(index) instanceof Long position
                 ? Codecs.LONG.encode(position)

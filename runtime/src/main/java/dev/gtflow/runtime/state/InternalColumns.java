@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.internal.operator.VersionTable;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.ValueState;
 import java.util.Arrays;
@@ -23,6 +24,8 @@ public final class InternalColumns {
   private static final String VALUE_SUFFIX = "#internal-value";
   private static final String LIST_SUFFIX = "#internal-list";
   private static final String ENTRIES_SUFFIX = "#internal-entries";
+  private static final String TABLE_SUFFIX = "#internal-table";
+  private static final byte REPLICATED_KIND = 2;
 
   private final KeyedStore store;
   private final ColumnSet columns;
@@ -55,13 +58,26 @@ public final class InternalColumns {
     return Text.wrap(prefixed, 0, prefixed.length);
   }
 
-  static boolean isReservedKey(Text key) {
-    return key.equals(SharedColumn.KEY) || isTaskLocalKey(key);
+  static Text createReplicatedKey(byte[] key) {
+    return createReservedKey(REPLICATED_KIND, key);
   }
 
-  static boolean isTaskLocalKey(Text key) {
+  /** Reverses {@link #createReservedKey}. */
+  static byte[] getUnreservedKey(Text reserved) {
+    return reserved.slice(SharedColumn.KEY.getLength() + 1, reserved.getLength()).toByteArray();
+  }
+
+  static boolean isReservedKey(Text key) {
     int prefixLength = SharedColumn.KEY.getLength();
-    return key.getLength() > prefixLength && key.slice(0, prefixLength).equals(SharedColumn.KEY);
+    return key.getLength() >= prefixLength && key.slice(0, prefixLength).equals(SharedColumn.KEY);
+  }
+
+  /** Returns whether every task that imports another one gets {@code key}. */
+  static boolean isReplicatedKey(Text key) {
+    int prefixLength = SharedColumn.KEY.getLength();
+    return isReservedKey(key)
+        && (key.getLength() == prefixLength
+            || key.getArray()[key.getOffset() + prefixLength] == REPLICATED_KIND);
   }
 
   /** Returns whether the selected key has state outside these columns. */
@@ -77,6 +93,12 @@ public final class InternalColumns {
     return state;
   }
 
+  public <V> VersionTable<V> createTable(String name, Codec<V> codec) {
+    ReplicatedTable<V> table = declareTable(name + TABLE_SUFFIX, codec);
+    accessorsByName.put(name + TABLE_SUFFIX, table.createAccessor());
+    return table;
+  }
+
   public SharedColumn createSharedEntries(String name) {
     return declareColumn(name + ENTRIES_SUFFIX, new SharedColumn(store));
   }
@@ -85,7 +107,7 @@ public final class InternalColumns {
     return (SharedColumn) requireNonNull(columnsByName.get(name + ENTRIES_SUFFIX), name);
   }
 
-  /** Returns the values and lists by their column names, which include the suffix. */
+  /** Returns the values, lists and tables by their column names, which include the suffix. */
   public Map<String, StateAccessor> getAccessors() {
     return accessorsByName;
   }
@@ -94,8 +116,15 @@ public final class InternalColumns {
     return columnName.endsWith(LIST_SUFFIX);
   }
 
-  /** Creates the value or list that the suffix of {@code columnName} stands for. */
+  public static boolean isTable(String columnName) {
+    return columnName.endsWith(TABLE_SUFFIX);
+  }
+
+  /** Creates the value, list or table that the suffix of {@code columnName} stands for. */
   public <T> StateAccessor createColumn(String columnName, Codec<T> codec) {
+    if (isTable(columnName)) {
+      return declareTable(columnName, codec).createAccessor();
+    }
     return isList(columnName)
         ? StateAccessor.ofList(declareList(columnName, codec), codec)
         : StateAccessor.ofValue(declareColumn(columnName, new ValueColumn<>(store, codec)), codec);
@@ -109,7 +138,7 @@ public final class InternalColumns {
       return new ValueColumn<>(store, Codecs.BYTES);
     } else if (name.endsWith(LIST_SUFFIX)) {
       return new ListColumn<>(store, Codecs.BYTES, new CollectionColumn(store, name));
-    } else if (name.endsWith(LIST_SUFFIX + CollectionColumn.NAME_SUFFIX)) {
+    } else if (name.endsWith(LIST_SUFFIX + CollectionColumn.NAME_SUFFIX) || isTable(name)) {
       return new CollectionColumn(store, name);
     }
     return name.endsWith(ENTRIES_SUFFIX) ? new SharedColumn(store) : null;
@@ -117,6 +146,10 @@ public final class InternalColumns {
 
   boolean isRemovedColumn(String name) {
     return createSkippingColumn(name) != null;
+  }
+
+  private <V> ReplicatedTable<V> declareTable(String name, Codec<V> codec) {
+    return new ReplicatedTable<>(declareColumn(name, new CollectionColumn(store, name)), codec);
   }
 
   private <T> ListColumn<T> declareList(String name, Codec<T> codec) {

@@ -127,7 +127,10 @@ final class KeyCache {
   boolean tryLoadKey(int slot, Text key) {
     if (isComplete) {
       return false;
-    } else if (isBlind && !freedKeyHashes.get(hashKey(key))) {
+    } else if (isBlind
+        && !freedKeyHashes.get(hashKey(key))
+        && !InternalColumns.isReplicatedKey(key)) {
+      // Another predecessor may have had other content for a replicated key.
       storedSlots.add(slot);
       return false;
     }

@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.state;
 
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.runtime.run.read.EntryCursor;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ public final class KeyScan {
 
   private final KeyedStore store;
   private final KeyCache cache;
+  private final HashRange storedHashes;
   private final SlotSet visitedSlots = new SlotSet();
   private int nextSlot;
 
@@ -25,11 +27,21 @@ public final class KeyScan {
   private final boolean wasComplete;
 
   public KeyScan(KeyedStore store) {
+    this(store, store.cache.getStoredKeys().runs().getRange());
+  }
+
+  private KeyScan(KeyedStore store, HashRange storedHashes) {
     this.store = store;
+    this.storedHashes = storedHashes;
     cache = store.cache;
     startEvictionCount = cache.getEvictionCount();
     wasComplete = cache.isComplete();
     cache.scans.add(this);
+  }
+
+  /** Visits the reserved keys and some others, and reads only the runs' first hash. */
+  static KeyScan ofReservedKeys(KeyedStore store) {
+    return new KeyScan(store, store.cache.getStoredKeys().getReservedHashes());
   }
 
   /** Selects the next key only for reading, or returns false at the end. */
@@ -63,7 +75,7 @@ public final class KeyScan {
     }
     loadedSlot = NO_SLOT;
     if (cursor == null) {
-      cursor = cache.getStoredKeys().runs().openScan(cache.getStoredKeys().runs().getRange());
+      cursor = cache.getStoredKeys().runs().openScan(storedHashes);
     }
     while (cursor.next()) {
       cursor.skipKey();

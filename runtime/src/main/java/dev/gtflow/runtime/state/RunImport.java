@@ -8,6 +8,7 @@ import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.run.read.EntryCursor;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the runs of another task into a store, as if a log held their content as changes. */
@@ -25,24 +26,29 @@ final class RunImport {
   }
 
   CompletableFuture<Void> importEntries(HashRange hashes) {
-    importSharedKey();
+    return importReplicatedKeys()
+        .thenCompose(
+            imported ->
+                importKeys(
+                    hashes, key -> !InternalColumns.isReservedKey(key) && log.isImportedKey(key)));
+  }
+
+  CompletableFuture<Void> importReplicatedKeys() {
+    return importKeys(source.getReservedHashes(), InternalColumns::isReplicatedKey);
+  }
+
+  private CompletableFuture<Void> importKeys(HashRange hashes, Predicate<Text> isImported) {
     EntryCursor cursor = source.runs().openScan(hashes);
-    return log.runSteps(() -> tryImportEntry(cursor));
+    return log.runSteps(() -> tryImportEntry(cursor, isImported));
   }
 
-  void importSharedKey() {
-    Bytes sharedHead = source.findHead(SharedColumn.KEY);
-    if (sharedHead != null) {
-      importHead(findSlot(SharedColumn.KEY), sharedHead);
-    }
-  }
-
-  private boolean tryImportEntry(EntryCursor cursor) {
+  private boolean tryImportEntry(EntryCursor cursor, Predicate<Text> isImported) {
     if (!cursor.next()) {
       return false;
     }
     Text key = toText(cursor.getKey());
-    if (InternalColumns.isReservedKey(key) || !log.isImportedKey(key)) {
+    if (!isImported.test(key)) {
+      cursor.skipKey();
       return true;
     }
     if (cursor.getColumn() == ColumnIds.HEAD) {

@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
  * depend on the size of the state. Its sweeps then copy them in the background.
  *
  * <p>The parent's own keys lie at the first hash of its range, which is therefore not shared. Of
- * those, the shared key and the entries of the timer indexes are copied.
+ * those, the replicated keys and the entries of the timer indexes are copied.
  */
 final class RunSharing {
   private final KeyedStore store;
@@ -42,8 +42,7 @@ final class RunSharing {
                     columns.isDeclared(name) || store.getInternalColumns().isRemovedColumn(name))) {
       return false;
     }
-    EntryCursor cursor =
-        parent.runs().openScan(new HashRange(parentRange.start(), parentRange.start() + 1));
+    EntryCursor cursor = parent.runs().openScan(parent.getReservedHashes());
     for (; cursor.next(); cursor.skipKey()) {
       if (!InternalColumns.isReservedKey(toText(cursor.getKey()))) {
         return false;
@@ -66,15 +65,15 @@ final class RunSharing {
         - scaleCount(count, Math.max(range.start(), parentRange.start()));
   }
 
-  /** Copies the shared key and this task's timers, once the store has the shared runs. */
+  /** Copies the replicated keys and this task's timers, once the store has the shared runs. */
   CompletableFuture<Void> copyTaskKeys() {
-    new RunImport(store, store.getLog(), parent).importSharedKey();
+
     EntryCursor entries =
         parent.runs().openKeyCursor(parent.computeHash(TimerIndex.KEY), toBytes(TimerIndex.KEY));
     StoredKeys own = store.cache.getStoredKeys();
-    return store
-        .getLog()
-        .runSteps(() -> flushTimerEntries(entries, own))
+    return new RunImport(store, store.getLog(), parent)
+        .importReplicatedKeys()
+        .thenCompose(imported -> store.getLog().runSteps(() -> flushTimerEntries(entries, own)))
         .thenRun(() -> store.cache.timerIndexes.forEach(index -> index.restoreIndex(own)));
   }
 

@@ -56,11 +56,6 @@ public final class SharedColumn extends UpdatedColumn {
     }
   }
 
-  /** Counts memory that the task keeps for its entries, until the store is closed. */
-  public void addIndexBytes(int byteCount) {
-    store.addPinnedBytes(byteCount);
-  }
-
   @Override
   public boolean isEmpty(int slot) {
     return slot != ownSlot || entries.isEmpty();

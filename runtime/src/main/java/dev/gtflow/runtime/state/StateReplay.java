@@ -45,10 +45,10 @@ final class StateReplay {
   }
 
   boolean isImportedKey(Text key) {
-    return key.equals(SharedColumn.KEY)
-        || (!InternalColumns.isTaskLocalKey(key)
-            && isLocalHash.test(
-                Partitioner.computeRoutingHash(key.getArray(), key.getOffset(), key.getLength())));
+    return InternalColumns.isReservedKey(key)
+        ? InternalColumns.isReplicatedKey(key)
+        : isLocalHash.test(
+            Partitioner.computeRoutingHash(key.getArray(), key.getOffset(), key.getLength()));
   }
 
   /** Returns whether the last manifest names runs whose reads block. */

@@ -5,6 +5,7 @@ import static dev.gtflow.runtime.state.StateSection.toText;
 
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.collection.StoredEntries;
 import dev.gtflow.runtime.collection.Subkeys;
@@ -31,6 +32,10 @@ record StoredKeys(RunStore runs, ColumnIds ids) {
     return runs.getRange().containsHash(hash) && !InternalColumns.isReservedKey(key)
         ? hash
         : (int) runs.getRange().start();
+  }
+
+  HashRange getReservedHashes() {
+    return new HashRange(runs.getRange().start(), runs.getRange().start() + 1);
   }
 
   /** {@code key} must not change until the lookup has ended. */

@@ -204,40 +204,44 @@ class EventTimeStateTest {
   }
 
   @Test
-  void countsABroadcastTableAndFlushesItToARun() {
+  void aBroadcastTableMayExceedTheMemoryAndIsNotReadByARestore() {
     EventTimeChain task =
         new EventTimeChain(
             "join",
-            64 << 20,
+            LIMIT_BYTES,
             flow ->
                 flow.joinBroadcast(
                     "join",
                     flow.keyBy(KEY, Reading::key),
                     Reading::key,
                     READINGS,
-                    (reading, row) -> row.orElseThrow()));
-    int rowCount = 50_000;
+                    (reading, row) ->
+                        new Reading(
+                            reading.key(),
+                            1,
+                            row.orElseThrow().text().substring(PADDING.length()))));
+    int rowCount = 6000;
     IntStream.range(0, rowCount)
-        .forEach(index -> task.sendEvent(1, new Reading("k" + index, 1, "tariff")));
-    task.writeCheckpoint();
-    task.sections.clear();
-    task.maxSectionBytes = 0;
-
+        .forEach(index -> task.sendEvent(1, new Reading("k" + index, 1, PADDING + "k" + index)));
+    task.runUntilIdle();
     task.store.getLog().beginSnapshot();
     while (!task.store.getLog().isSnapshotComplete()) {
       task.writeCheckpoint();
     }
+
     task.restart();
     task.runUntilIdle();
 
-    assertThat(task.maxSectionBytes).isLessThan(1 << 20);
-    assertThat(task.store.getUsedBytes() / rowCount).isGreaterThan(300);
+    assertThat(task.store.getUsedBytes()).isLessThan(100_000);
     IntStream.range(0, rowCount)
         .forEach(index -> task.sendEvent(0, new Reading("k" + index, 1, "")));
     task.sendMark(0, 2);
     task.sendMark(1, 2);
     task.runUntilIdle();
-    assertThat(task.results).map(Reading::text).hasSize(rowCount).allMatch("tariff"::equals);
+    assertThat(task.results)
+        .hasSize(rowCount)
+        .allMatch(result -> result.text().equals(result.key()));
+    assertThat(task.maxUsedBytes).isLessThan(LIMIT_BYTES * 5 / 4);
   }
 
   @Test

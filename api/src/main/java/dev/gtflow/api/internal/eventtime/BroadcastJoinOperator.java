@@ -1,8 +1,9 @@
 package dev.gtflow.api.internal.eventtime;
 
 import dev.gtflow.api.codec.Codec;
-import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.internal.operator.InternalStates;
 import dev.gtflow.api.internal.operator.StateEditHandler;
+import dev.gtflow.api.internal.operator.VersionTable;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.OneInputOperator;
@@ -10,17 +11,14 @@ import dev.gtflow.api.operator.Output;
 import dev.gtflow.api.operator.TwoInputOperator;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.NavigableMap;
+import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.BiFunction;
-import java.util.function.BinaryOperator;
 import java.util.function.Function;
 
 /**
  * Joins each event with the version of a table's row that was valid at its time. Every task gets
- * all versions; the runtime stores them, and passes them to {@link #indexRow} again after a
- * restore.
+ * all versions.
  */
 public final class BroadcastJoinOperator<K, T, U, J, R>
     implements TwoInputOperator<Event<T>, Event<U>>, StateEditHandler {
@@ -32,25 +30,15 @@ public final class BroadcastJoinOperator<K, T, U, J, R>
       Function<? super T, J> eventKeySelector,
       BiFunction<? super T, Optional<U>, ? extends R> joiner) {}
 
-  private record VersionId(byte[] key, long timeMillis) {}
-
-  /** A tree entry, a {@link VersionId}, its array's header and a view. */
-  private static final int INDEX_ENTRY_BYTES = 128;
-
   private final Join<T, U, J, R> join;
-  private final Codec<Event<U>> versionCodec;
   private final SortingOperator<K, T, T> events;
 
-  /** Views of the rows that the runtime stores. Decoded rows would have an unknown size. */
-  private final NavigableMap<VersionId, Text> versions =
-      new TreeMap<>(
-          Comparator.comparing(VersionId::key, Arrays::compare)
-              .thenComparingLong(VersionId::timeMillis));
+  private final VersionTable<Event<U>> versions;
 
   public BroadcastJoinOperator(
       KeyedContext<K> stage, Codec<T> codec, Output<R> output, Join<T, U, J, R> join) {
     this.join = join;
-    versionCodec = new EventCodec<>(join.rowCodec);
+    versions = ((InternalStates) stage).getVersionTable("table", new EventCodec<>(join.rowCodec));
     events =
         new SortingOperator<>(
             stage,
@@ -73,25 +61,25 @@ public final class BroadcastJoinOperator<K, T, U, J, R>
 
   @Override
   public void processSecond(Event<U> version) {
-    throw new UnsupportedOperationException("the runtime passes rows to indexRow");
+    throw new UnsupportedOperationException("the runtime passes rows to addRow");
   }
 
-  /**
-   * Adds an encoded version, and returns the bytes by which the index grows. No key is selected
-   * during this call. Of two versions with one time, the greater encoding wins.
-   */
-  public int indexRow(Text encoded) {
-    Event<U> version = decodeVersion(encoded);
-    byte[] key = join.keyCodec.encode(join.rowKeySelector.apply(version.value()));
-    int previousSize = versions.size();
-    versions.merge(
-        new VersionId(key, version.timeMillis()),
-        encoded,
-        BinaryOperator.maxBy(
-            Comparator.comparing(
-                (Text row) -> join.rowCodec.encode(decodeVersion(row).value()),
-                Arrays::compareUnsigned)));
-    return (versions.size() - previousSize) * (INDEX_ENTRY_BYTES + key.length);
+  /** Adds a version of the second input. No key is active during this call. */
+  public void addRow(Event<U> version) {
+    versions.addVersion(encodeRowKey(version), version.timeMillis(), version);
+  }
+
+  /** Removes and returns the versions whose key an upgrade has changed, or whose selector fails. */
+  public List<Event<U>> removeRekeyedRows() {
+    return versions.removeVersions(
+        (key, version) -> {
+          try {
+            return !Arrays.equals(key, encodeRowKey(version));
+          } catch (RuntimeException e) {
+            // The selector fails again when the version is added, which reports it.
+            return true;
+          }
+        });
   }
 
   @Override
@@ -109,14 +97,18 @@ public final class BroadcastJoinOperator<K, T, U, J, R>
     events.onTimer(timeMillis);
   }
 
+  /** Of two versions with one time, the greater encoding wins. */
   private Optional<U> findRow(T record, long timeMillis) {
     byte[] key = join.keyCodec.encode(join.eventKeySelector.apply(record));
-    return Optional.ofNullable(versions.floorEntry(new VersionId(key, timeMillis)))
-        .filter(version -> Arrays.equals(version.getKey().key, key))
-        .map(version -> decodeVersion(version.getValue()).value());
+    List<Event<U>> latest = versions.findVersions(key, timeMillis);
+    return latest.size() == 1
+        ? Optional.of(latest.get(0).value())
+        : latest.stream()
+            .map(Event::value)
+            .max(Comparator.comparing(join.rowCodec::encode, Arrays::compareUnsigned));
   }
 
-  private Event<U> decodeVersion(Text encoded) {
-    return versionCodec.decode(encoded.getArray(), encoded.getOffset(), encoded.getLength());
+  private byte[] encodeRowKey(Event<U> version) {
+    return join.keyCodec.encode(join.rowKeySelector.apply(version.value()));
   }
 }

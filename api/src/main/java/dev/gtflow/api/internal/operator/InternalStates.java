@@ -14,6 +14,8 @@ public interface InternalStates {
 
   <T> ListState<T> getInternalList(String name, Codec<T> elementCodec);
 
+  <V> VersionTable<V> getVersionTable(String name, Codec<V> codec);
+
   /**
    * Precedes the use of an input record that has waited in the selected key's state, and whose key
    * an upgrade may have changed meanwhile. Returns whether the record still has the selected key.
