@@ -5,12 +5,14 @@ import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.DiskUsage;
 import dev.gtflow.protocol.admin.JobSummary;
+import dev.gtflow.protocol.admin.StageState;
 import dev.gtflow.protocol.admin.TaskSummary;
 import dev.gtflow.server.http.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -24,6 +26,7 @@ import picocli.CommandLine.Spec;
     name = "status",
     description = "Prints the nodes, jobs and tasks, their lag, and the cause of any stall.")
 final class StatusCommand implements Callable<Integer> {
+  private static final long MIN_SHOWN_STATE_BYTES = 1 << 20;
   private static final int MAX_FAILOVER_COUNT = 5;
   private static final Duration MAX_FAILOVER_AGE = Duration.ofMinutes(10);
 
@@ -112,6 +115,26 @@ final class StatusCommand implements Callable<Integer> {
           task.lagMillis() + " ms",
           Objects.toString(task.stallCause(), ""));
     }
+    table.printRows(output);
+    if (job.keyedState().stream().anyMatch(state -> state.storedBytes() >= MIN_SHOWN_STATE_BYTES)) {
+      printKeyedState(job.keyedState(), output);
+    }
+  }
+
+  private static void printKeyedState(List<StageState> states, PrintWriter output) {
+    TextTable table = new TextTable("STAGE", "STORED", "CACHE", "HITS", "READ", "MERGE DEBT");
+    for (StageState state : states) {
+      table.addRow(
+          state.stage(),
+          (state.storedBytes() >> 20) + " MiB",
+          (state.memoryBytes() >> 20) + " MiB",
+          String.format(Locale.ROOT, "%.1f%%", 100 * state.computeHitRate()),
+          state.readCount() == 0
+              ? ""
+              : String.format(Locale.ROOT, "%.2f ms", state.readNanos() / 1e6 / state.readCount()),
+          (state.debtBytes() >> 20) + " MiB");
+    }
+    output.println();
     table.printRows(output);
   }
 }

@@ -18,6 +18,7 @@ public record JobSummary(
     @Nullable String stallCause,
     List<String> warnings,
     List<RecordCount> recordCounts,
+    List<StageState> keyedState,
     List<EventTimeProgress> eventTimeProgress,
     List<LaggingProducer> laggingProducers,
     List<StageSummary> stages,

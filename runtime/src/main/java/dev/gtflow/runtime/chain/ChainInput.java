@@ -160,7 +160,7 @@ public final class ChainInput {
     JobThread.awaitFreeHeap();
     invocation.processedRecordCount += recordCount;
     long nowNanos = environment.nowNanos();
-    stepSizer.recordMisses(invocation.store.getLog().getMissCount());
+    stepSizer.recordMisses(invocation.store.getLog().getMeter().getMissCount());
     stepSizer.recordStep(recordCount, nowNanos - stepStartNanos);
     stepStartNanos = nowNanos;
     return nowNanos < deadlineNanos && hasOutputCapacity.getAsBoolean();

@@ -1,6 +1,5 @@
 package dev.gtflow.runtime.chain;
 
-import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.internal.eventtime.BroadcastJoinOperator;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
@@ -51,7 +50,7 @@ public final class IsolatedStage {
   public void processRecord(int inputIndex, byte[] record) {
     if (inputIndex == 1
         && runner.getOperator() instanceof BroadcastJoinOperator<?, ?, ?, ?, ?> join) {
-      join.indexRow(Text.wrap(record, 0, record.length));
+      join.addEncodedRow(record);
       return;
     }
     inputs

@@ -2,7 +2,7 @@ package dev.gtflow.runtime.chain;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
-import dev.gtflow.api.text.Text;
+import dev.gtflow.api.codec.Text;
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.SharedColumn;

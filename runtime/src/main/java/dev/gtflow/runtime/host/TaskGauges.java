@@ -2,12 +2,13 @@ package dev.gtflow.runtime.host;
 
 import dev.gtflow.protocol.admin.LaggingProducer;
 import dev.gtflow.protocol.admin.RecordCount;
+import dev.gtflow.protocol.admin.StageState;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.runtime.monitor.TaskStatus;
 import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.KeyedStore;
-import dev.gtflow.runtime.state.StateLog;
+import dev.gtflow.runtime.state.StateMeter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleSupplier;
@@ -29,6 +30,9 @@ final class TaskGauges {
     registrations.add(
         metrics.addCollector(
             () -> status.get().laggingProducers().stream().map(this::createLagSample).toList()));
+    registrations.add(
+        metrics.addCollector(
+            () -> status.get().stageStates().stream().map(this::createSizeSample).toList()));
     addTaskGauge(
         "queued_input_bytes",
         "Input that waits for processing.",
@@ -61,19 +65,21 @@ final class TaskGauges {
   }
 
   void addStateGauges(KeyedStore store) {
-    StateLog log = store.getLog();
+    StateMeter meter = store.getLog().getMeter();
     addTaskGauge("state_memory_bytes", "Keyed state in memory.", store::getReportedBytes);
-    addTaskGauge("state_run_bytes", "One copy of the runs.", () -> log.getStatistics().runBytes());
+    addTaskGauge(
+        "state_run_bytes", "One copy of the runs.", () -> meter.getStatistics().runBytes());
     addTaskGauge(
         "state_compaction_debt_bytes",
         "Runs that are overdue for a merge.",
-        () -> log.getStatistics().debtBytes());
-    addTaskGauge("state_key_misses", "Keys that were looked up in the runs.", log::getMissCount);
-    addTaskGauge("state_reads", "Waits for stored state.", () -> log.getStatistics().waitCount());
+        () -> meter.getStatistics().debtBytes());
+    addTaskGauge("state_key_accesses", "Uses of keys.", meter::getAccessCount);
+    addTaskGauge("state_key_misses", "Keys that were looked up in the runs.", meter::getMissCount);
+    addTaskGauge("state_reads", "Waits for stored state.", () -> meter.getStatistics().waitCount());
     addTaskGauge(
         "state_read_seconds",
         "Total time of the waits for stored state.",
-        () -> log.getStatistics().waitNanos() / 1e9);
+        () -> meter.getStatistics().waitNanos() / 1e9);
   }
 
   void addRecordCountGauges(Supplier<List<RecordCount>> counts) {
@@ -101,6 +107,15 @@ final class TaskGauges {
 
   private void addTaskGauge(String name, String help, DoubleSupplier source) {
     registrations.add(metrics.gauge("gtflow_task_" + name, help, source, taskLabels));
+  }
+
+  private Metrics.Sample createSizeSample(StageState state) {
+    return new Metrics.Sample(
+        "gtflow_stage_state_bytes",
+        "A stage's part of one copy of the runs, as an estimate.",
+        /* isCounter= */ false,
+        List.of(appendLabels("stage", state.stage())),
+        (double) state.storedBytes());
   }
 
   private Metrics.Sample createLagSample(LaggingProducer lag) {

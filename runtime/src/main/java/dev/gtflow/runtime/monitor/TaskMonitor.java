@@ -3,6 +3,7 @@ package dev.gtflow.runtime.monitor;
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.protocol.admin.EventTimeProgress;
 import dev.gtflow.protocol.admin.RecordCount;
+import dev.gtflow.protocol.admin.StageState;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.runtime.guard.JobThread;
@@ -47,6 +48,7 @@ public final class TaskMonitor {
       new Progress(TaskState.RESTORING, Optional.empty(), 0, 0, 0, 0, TaskMonitor.NO_CHANGE);
   private final ProducerLags producerLags = new ProducerLags();
   private volatile Supplier<List<RecordCount>> recordCounts = List::of;
+  private volatile Supplier<List<StageState>> stageStates = List::of;
   private volatile Supplier<List<EventTimeProgress>> eventTimeProgress = List::of;
   private volatile Supplier<List<String>> hotKeys = List::of;
   private volatile long readStartNanos = NOT_READING;
@@ -84,9 +86,11 @@ public final class TaskMonitor {
   /** The sources must be thread-safe. */
   public void setSources(
       Supplier<List<RecordCount>> recordCounts,
+      Supplier<List<StageState>> stageStates,
       Supplier<List<EventTimeProgress>> eventTimeProgress,
       Supplier<List<String>> hotKeys) {
     this.recordCounts = recordCounts;
+    this.stageStates = stageStates;
     this.eventTimeProgress = eventTimeProgress;
     this.hotKeys = hotKeys;
   }
@@ -158,6 +162,7 @@ public final class TaskMonitor {
         current.retainedOutputBytes(),
         current.checkpointCount(),
         recordCounts.get(),
+        stageStates.get(),
         eventTimeProgress.get(),
         commitLagMillis,
         meter.getInputLagMillis(nowNanos),

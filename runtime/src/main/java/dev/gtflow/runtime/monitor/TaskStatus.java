@@ -3,6 +3,7 @@ package dev.gtflow.runtime.monitor;
 import dev.gtflow.protocol.admin.EventTimeProgress;
 import dev.gtflow.protocol.admin.LaggingProducer;
 import dev.gtflow.protocol.admin.RecordCount;
+import dev.gtflow.protocol.admin.StageState;
 import dev.gtflow.protocol.cluster.TaskId;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +31,7 @@ public record TaskStatus(
     long retainedOutputBytes,
     long checkpointCount,
     List<RecordCount> recordCounts,
+    List<StageState> stageStates,
     List<EventTimeProgress> eventTimeProgress,
     long lagMillis,
     long inputLagMillis,

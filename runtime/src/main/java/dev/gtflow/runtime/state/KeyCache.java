@@ -58,7 +58,6 @@ final class KeyCache {
   private BitSet freedKeyHashes = new BitSet();
 
   private long evictionCount;
-  private volatile long missCount;
 
   KeyCache(KeyedStore store, ColumnSet columns, StoredKeys stored) {
     this.store = store;
@@ -93,9 +92,8 @@ final class KeyCache {
     return deletedKeyCount;
   }
 
-  /** Returns the count of keys that were looked up in the runs. Any thread may call this. */
-  long getMissCount() {
-    return missCount;
+  StateMeter getMeter() {
+    return store.getLog().getMeter();
   }
 
   long getEvictionCount() {
@@ -134,7 +132,7 @@ final class KeyCache {
       storedSlots.add(slot);
       return false;
     }
-    countMisses(1);
+    getMeter().countMisses(1);
     Bytes head = stored.findHead(key);
     if (head != null) {
       loadHead(slot, head);
@@ -168,7 +166,7 @@ final class KeyCache {
       }
     }
     if (!lookups.isEmpty()) {
-      countMisses(lookups.size());
+      getMeter().countMisses(lookups.size());
       stored.runs().lookUp(lookups);
     }
     for (int index = 0; index < missingSlots.size(); index++) {
@@ -307,8 +305,11 @@ final class KeyCache {
   private void readHead(int slot, Bytes head) {
     decoder.reset(head.array(), head.offset(), head.length());
     while (decoder.getRemaining() > 0) {
-      String name = stored.ids().getName((int) decoder.readUnsigned());
-      @Nullable Column column = store.getReader().readStoredColumn(name, slot, decoder);
+      int id = (int) decoder.readUnsigned();
+      int remainingBytes = decoder.getRemaining();
+      @Nullable Column column =
+          store.getReader().readStoredColumn(stored.ids().getName(id), slot, decoder);
+      getMeter().sampleHead(id, remainingBytes - decoder.getRemaining());
       if (column != null) {
         column.addToTotal(slot, -1);
       }
@@ -323,10 +324,5 @@ final class KeyCache {
       // It had only columns that an upgrade has removed.
       releaseEmptySlot(slot);
     }
-  }
-
-  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the task's thread writes it.
-  private void countMisses(int count) {
-    missCount += count;
   }
 }

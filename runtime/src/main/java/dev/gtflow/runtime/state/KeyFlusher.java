@@ -163,11 +163,13 @@ final class KeyFlusher {
       Column column = columns.getColumn(index);
       if (!column.isEmpty(slot)) {
         head.writeUnsigned(columnIds[index]);
+        int startLength = head.getLength();
         if (column instanceof CollectionColumn collection) {
           collection.writeHead(slot, maxInlineBytes, head);
         } else {
           column.writeUpdate(slot, /* isFull= */ true, head);
         }
+        cache.getMeter().sampleHead(columnIds[index], head.getLength() - startLength);
       }
     }
     StoredKeys.writeEntry(

@@ -87,6 +87,7 @@ public final class KeyPrefetcher {
       bits += column.prefetchCells(slots, keyCount);
     }
     loadedBits = bits;
+    store.cache.getMeter().countAccesses(keyCount);
     if (!store.cache.isComplete()) {
       loadMissingKeys(keyCount);
     }

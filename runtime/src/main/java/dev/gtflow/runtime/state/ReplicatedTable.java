@@ -2,9 +2,9 @@ package dev.gtflow.runtime.state;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.internal.operator.VersionTable;
 import dev.gtflow.api.state.OrderedMapState;
-import dev.gtflow.api.text.Text;
 import dev.gtflow.runtime.collection.EntryScan;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +50,7 @@ final class ReplicatedTable<V> implements VersionTable<V> {
   @Override
   public List<V> findVersions(byte[] tableKey, long timeMillis) {
     int activeSlot = store.currentSlot;
+    store.cache.getMeter().countAccesses(1);
     selectKey(InternalColumns.createReplicatedKey(tableKey));
     List<Text> encoded = new ArrayList<>(1);
     EntryScan scan = column.createScan(~timeMillis, Long.MAX_VALUE);

@@ -84,7 +84,7 @@ public final class StateLog implements CheckpointParticipant {
   /** The least size of the keys since the node last had room. */
   private long settledBytes;
 
-  private volatile RunStatistics statistics;
+  private final StateMeter meter;
 
   StateLog(KeyedStore store, ColumnSet columns, RunContext taskContext, HashRange range) {
     this.store = store;
@@ -110,7 +110,7 @@ public final class StateLog implements CheckpointParticipant {
     warmer = new CacheWarmer(cache, memory);
     schedule = new FlushSchedule(store, context);
     replay = new StateReplay(store, columns, context);
-    statistics = getRuns().getStatistics();
+    meter = new StateMeter(store.account, getRuns().getStatistics());
   }
 
   KeyCache getCache() {
@@ -121,14 +121,8 @@ public final class StateLog implements CheckpointParticipant {
     return cache.getStoredKeys().runs();
   }
 
-  /** Any thread may call this. */
-  public RunStatistics getStatistics() {
-    return statistics;
-  }
-
-  /** Returns the count of keys that were looked up in the runs. Any thread may call this. */
-  public long getMissCount() {
-    return cache.getMissCount();
+  public StateMeter getMeter() {
+    return meter;
   }
 
   /** Follows the recovery of the task's own log. */
@@ -472,7 +466,7 @@ public final class StateLog implements CheckpointParticipant {
     long previousBytes = getRuns().getStatistics().flushedBytes();
     lastFlushNumber = getRuns().addFlush(run);
     updateStatistics();
-    passFlushBytes = statistics.flushedBytes() - previousBytes;
+    passFlushBytes = meter.getStatistics().flushedBytes() - previousBytes;
   }
 
   private StateSection.Root createRoot(ManifestSnapshot manifest) {
@@ -499,7 +493,8 @@ public final class StateLog implements CheckpointParticipant {
     if (getRuns().hasStoredRuns()) {
       context.loop().permitBlocking();
     }
-    statistics = getRuns().getStatistics();
+    RunStatistics statistics = getRuns().getStatistics();
+    meter.update(cache.getStoredKeys(), statistics, context.loop().nowNanos());
     store.account.addBytes(statistics.heapBytes() - runHeapBytes);
     runHeapBytes = statistics.heapBytes();
   }

@@ -89,6 +89,7 @@ final class TimerIndex {
         keys.add(subkey.slice(Long.BYTES, subkey.getLength()));
       }
     }
+    cache.getMeter().countAccesses(keys.size());
     int[] slots = cache.loadKeys(keys);
     for (int index = 0; index < slots.length; index++) {
       if (getIndexedDeadline(slots[index]) == deadlines[index]) {

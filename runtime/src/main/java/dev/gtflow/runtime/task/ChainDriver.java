@@ -1,8 +1,10 @@
 package dev.gtflow.runtime.task;
 
 import dev.gtflow.api.internal.graph.JobGraph;
+import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.protocol.admin.RecordCount;
+import dev.gtflow.protocol.admin.StageState;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
@@ -10,12 +12,14 @@ import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.chain.KeyImage;
 import dev.gtflow.runtime.chain.OperatorChain;
+import dev.gtflow.runtime.chain.StateNames;
 import dev.gtflow.runtime.guard.JobThread;
 import dev.gtflow.runtime.monitor.TaskMonitor;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.spec.TaskPhase;
 import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.KeyedStore;
+import dev.gtflow.runtime.state.StateMeter;
 import dev.gtflow.runtime.task.InputSelector.Input;
 import java.util.HexFormat;
 import java.util.List;
@@ -58,6 +62,7 @@ public final class ChainDriver implements TaskComponent {
   private static final long NO_TIMER = Long.MAX_VALUE;
 
   private final JobGraph graph;
+  private final List<Stage> stages;
   private final EventLoop loop;
   private final ChainPorts ports;
   private final KeyedStore store;
@@ -92,6 +97,7 @@ public final class ChainDriver implements TaskComponent {
     this.loop = loop;
     this.ports = ports;
     graph = code.graph();
+    stages = spec.plan().getChain(spec.group().id()).stages();
 
     this.store = store;
 
@@ -153,7 +159,24 @@ public final class ChainDriver implements TaskComponent {
   }
 
   void publishTo(TaskMonitor monitor) {
-    monitor.setSources(chain::getRecordCounts, chain::getEventTimeProgress, chain::describeHotKeys);
+    monitor.setSources(
+        chain::getRecordCounts,
+        this::describeStates,
+        chain::getEventTimeProgress,
+        chain::describeHotKeys);
+  }
+
+  /** Describes the stages that declare keyed state. Any thread may call this. */
+  private List<StageState> describeStates() {
+    StateMeter meter = store.getLog().getMeter();
+    return stages.stream()
+        .filter(stage -> !stage.states().isEmpty())
+        .map(
+            stage ->
+                meter.describeStage(
+                    stage.name(),
+                    List.of(StateNames.ofState(stage, ""), StateNames.ofTimers(stage))))
+        .toList();
   }
 
   long countPendingUpdates() {

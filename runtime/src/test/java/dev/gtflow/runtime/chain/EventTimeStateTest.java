@@ -16,6 +16,7 @@ import dev.gtflow.protocol.admin.EventTimeProgress;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.chain.EventTimeChain.Reading;
+import dev.gtflow.runtime.state.SharedColumn;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -307,7 +308,10 @@ class EventTimeStateTest {
         .forEach(index -> previous.sendEvent(0, new Reading("k" + index, 0, "id")));
     previous.sendMark(0, 1);
     previous.runUntilIdle();
-    // That level stored no horizon.
+    // That level stored no horizon, and did not record its passes over the keys.
+    SharedColumn passes =
+        previous.store.getInternalColumns().getSharedEntries("unique/#update-pass");
+    passes.copyEntries().keySet().forEach(name -> passes.setEntry(name, null));
     for (int index = 0; index < 1000; index++) {
       byte[] key = Codecs.STRING.encode("k" + index);
       previous.store.selectKey(key, 0, key.length);

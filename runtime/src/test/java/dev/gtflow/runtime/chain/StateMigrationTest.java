@@ -31,7 +31,7 @@ class StateMigrationTest {
     KeyedStore target = migrateList(1, 4096);
 
     // The list has 4 MiB, which is twice the state limit.
-    assertThat(target.getUsedBytes() - target.getLog().getStatistics().heapBytes())
+    assertThat(target.getUsedBytes() - target.getLog().getMeter().getStatistics().heapBytes())
         .isLessThan(1 << 20);
     assertThat(target.getListSizes()).containsEntry("collect/list", 4096L);
   }

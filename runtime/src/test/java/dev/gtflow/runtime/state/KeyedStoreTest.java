@@ -89,7 +89,7 @@ class KeyedStoreTest {
 
     /** Excludes the runs, which only a store without a log keeps in memory. */
     long getCachedBytes() {
-      return store.getUsedBytes() - store.getLog().getStatistics().heapBytes();
+      return store.getUsedBytes() - store.getLog().getMeter().getStatistics().heapBytes();
     }
 
     long getLookupCount() {
@@ -203,7 +203,7 @@ class KeyedStoreTest {
     restored.getLog().finishReplay();
 
     assertThat(restored.getKeyCount()).isEqualTo(4000);
-    assertThat(restored.getLog().getStatistics().runCount()).isBetween(2, 100);
+    assertThat(restored.getLog().getMeter().getStatistics().runCount()).isBetween(2, 100);
   }
 
   @Test
@@ -230,7 +230,7 @@ class KeyedStoreTest {
       store.getLog().writeSection();
     }
 
-    assertThat(store.getLog().getStatistics().readPageCount()).isPositive();
+    assertThat(store.getLog().getMeter().getStatistics().readPageCount()).isPositive();
     assertThat(store.getUsedBytes()).isLessThan(10_000);
   }
 
@@ -273,11 +273,11 @@ class KeyedStoreTest {
     states.flush();
     long missCount = 0;
     for (int round = 0; round < 300; round++) {
-      long startCount = states.store.cache.getMissCount();
+      long startCount = states.store.cache.getMeter().getMissCount();
       for (int index = 0; index < 100; index++) {
         states.selectKey("key-" + index);
       }
-      missCount += states.store.cache.getMissCount() - startCount;
+      missCount += states.store.cache.getMeter().getMissCount() - startCount;
       for (int index = 0; index < 130; index++) {
         states.selectKey("key-" + (100 + 130 * round + index));
       }

@@ -32,10 +32,10 @@ class RunSharingTest {
       }
       CompletableFuture<Void> imported = child.store.getLog().finishSharedImport();
       assertThat(imported).isNotDone();
-      long missCount = child.store.getLog().getMissCount();
+      long missCount = child.store.getLog().getMeter().getMissCount();
       child.timer.getNextDeadline();
       // The key of that deadline would be loaded before the tail, which replaces keys unread.
-      assertThat(child.store.getLog().getMissCount()).isEqualTo(missCount);
+      assertThat(child.store.getLog().getMeter().getMissCount()).isEqualTo(missCount);
       runs.await(imported);
       child.timer.getNextDeadline();
     }

@@ -6,9 +6,11 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.ValueState;
+import dev.gtflow.protocol.admin.StageState;
 import dev.gtflow.runtime.run.RunStatistics;
 import dev.gtflow.runtime.run.compaction.RunSettings;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -131,6 +133,40 @@ class StoreBoundsTest {
       task.selectKey("key" + index);
       assertThat(task.states.get()).isEqualTo(index + KILOBYTE);
     }
+  }
+
+  @Test
+  void theMeterDividesHeadsAmongStagesAndCountsMisses() {
+    SimulatedTask<List<ValueState<String>>> task =
+        new SimulatedTask<>(
+            1 << 20,
+            SMALL_INLINE_RUNS,
+            store ->
+                List.of(
+                    store.createValueState("a/value", Codecs.STRING),
+                    store.createValueState("b/value", Codecs.STRING)));
+    for (int index = 0; index < 1000; index++) {
+      task.selectKey("key" + index);
+      task.states.get(0).set(KILOBYTE);
+      task.states.get(1).set(KILOBYTE.repeat(3));
+    }
+    task.flush();
+    task.restore(1 << 20);
+    KeyPrefetcher prefetcher = task.store.getPrefetcher();
+    for (int round = 0; round < 4; round++) {
+      prefetcher.trySetKey(0, "key1");
+      prefetcher.prefetchRows(1);
+    }
+    task.writeCheckpoint();
+
+    StateMeter meter = task.store.getLog().getMeter();
+    StageState first = meter.describeStage("a", List.of("a/"));
+    assertThat(first.storedBytes()).isBetween(1_000_000L, 1_050_000L);
+    assertThat(meter.describeStage("b", List.of("b/")).storedBytes())
+        .isBetween(3_000_000L, 3_100_000L);
+    assertThat(first.accessCount()).isEqualTo(4);
+    assertThat(first.missCount()).as("the key and the task's shared key").isEqualTo(2);
+    assertThat(first.readCount()).isPositive();
   }
 
   private static SimulatedTask<ValueState<String>> createValueTask(long limitBytes) {

@@ -73,6 +73,7 @@ final class ArtifactLog {
         0,
         List.of(),
         List.of(),
+        List.of(),
         0,
         0,
         0,

@@ -17,6 +17,7 @@ import dev.gtflow.protocol.admin.JobSummary.ChannelSummary;
 import dev.gtflow.protocol.admin.JobSummary.StageSummary;
 import dev.gtflow.protocol.admin.LaggingProducer;
 import dev.gtflow.protocol.admin.RecordCount;
+import dev.gtflow.protocol.admin.StageState;
 import dev.gtflow.protocol.admin.TaskSummary;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
@@ -81,6 +82,11 @@ final class JobSummarizer {
                 .map(statuses::get)
                 .filter(Objects::nonNull)
                 .flatMap(status -> status.recordCounts().stream())),
+        StageState.sumStates(
+            job.listTasks().stream()
+                .map(statuses::get)
+                .filter(Objects::nonNull)
+                .flatMap(status -> status.stageStates().stream())),
         EventTimeProgress.selectSlowest(
             job.listTasks().stream()
                 .map(statuses::get)

@@ -69,6 +69,10 @@ public final class BroadcastJoinOperator<K, T, U, J, R>
     versions.addVersion(encodeRowKey(version), version.timeMillis(), version);
   }
 
+  public void addEncodedRow(byte[] version) {
+    addRow(new EventCodec<>(join.rowCodec).decode(version, 0, version.length));
+  }
+
   /** Removes and returns the versions whose key an upgrade has changed, or whose selector fails. */
   public List<Event<U>> removeRekeyedRows() {
     return versions.removeVersions(
