@@ -20,6 +20,13 @@ The table has the mean seconds until every key has new output, over eight simula
 
 **Failed attempt.** A failure timeout of 6 s gave 119.4 s in the last row, because the margin of 500 ms does not grow with it.
 
+**It returned** once an overload lengthened the failure timeout to 8 s. The last row but one then took 24.1 s over 20 seeds, and 32 s in the test's.
+
+| Change | Mean; longest, s |
+|---|---|
+| A suspected observer's probes were cancelled, which every starved one is within 8 s. They now continue | 23.7; 34 |
+| A new leader's first, short probe ended without a result, and the next began the whole timeout anew. It now keeps the silence so far | 19.3; 30 |
+
 **Open.** With pauses of about a second, output still waits over 30 s. With over 64 servers, a node that relays a probe keeps the short timeout.
 A minority of starved nodes is still evacuated as slow.
 

@@ -31,13 +31,15 @@ final class FailureDetector {
 
   private static final class Suspicion {
     final NodeInfo node;
+    final long silenceStartNanos;
     int pendingObserverCount;
     boolean isLeaderProbing;
     boolean isConfirmed;
     boolean hasAnswered;
     boolean hasExited;
 
-    Suspicion(NodeInfo node) {
+    Suspicion(NodeInfo node, long silenceStartNanos) {
+      this.silenceStartNanos = silenceStartNanos;
       this.node = node;
     }
   }
@@ -82,11 +84,14 @@ final class FailureDetector {
 
   /** Probes {@code node} for the rest of its failure timeout, unless that is under way. */
   void suspectNode(NodeInfo node, long silenceNanos) {
-    Suspicion suspicion = new Suspicion(node);
+    Suspicion suspicion = new Suspicion(node, context.getLoop().nowNanos() - silenceNanos);
     if (!node.isRunning() || suspicions.putIfAbsent(node.id(), suspicion) != null) {
       return;
     }
-    prober.cancelProbesThrough(node.address());
+    // A starved observer is suspected again and again, and would never finish a longer probe.
+    if (!loads.isStarved(node.id())) {
+      prober.cancelProbesThrough(node.address());
+    }
     List<NodeInfo> otherWorkers =
         context.replica().getNodes().stream()
             .filter(
@@ -181,8 +186,11 @@ final class FailureDetector {
               node.startId(),
               suspicion.hasExited ? "process exited" : "no response",
               context.environment().getWallClockMillis()));
-    } else if (suspicion.pendingObserverCount == 0) {
-      suspicions.remove(node.id(), suspicion);
+    } else if (suspicion.pendingObserverCount == 0
+        && suspicions.remove(node.id(), suspicion)
+        && loads.isStarved(context.replica().getLocalNodeId())) {
+      // A new leader learns of the starvation only now, and must not begin a longer timeout anew.
+      suspectNode(node, context.getLoop().nowNanos() - suspicion.silenceStartNanos);
     }
   }
 
