@@ -252,6 +252,12 @@ components:
         stages: { type: array, items: { type: string } }
         group: { type: integer }
         partition: { type: integer }
+        range:
+          description: The routing hashes of the task's keys, from `start` up to but excluding `end`.
+          type: object
+          properties:
+            start: { type: integer, format: int64 }
+            end: { type: integer, format: int64 }
         node: { type: string }
         epoch: { type: integer, format: int64 }
         state: { type: string }

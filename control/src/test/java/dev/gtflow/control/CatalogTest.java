@@ -160,8 +160,8 @@ class CatalogTest {
     assertStepRefused(job, createSplit(job, 6), "has not started");
     applySteps(job, new RangeStep.Start(0));
     applySteps(job, createSplit(job, 6), new RangeStep.Switch(6), new RangeStep.Start(6));
-    assertStepRefused(
-        job, new RangeStep.FinishParent(6), "a parent of partition 6 has not finished");
+    // A suspended sender may keep partition 0 for long.
+    applySteps(job, new RangeStep.FinishParent(6));
   }
 
   private RangeStep createSplit(JobInfo job, int partition) {

@@ -147,8 +147,7 @@ final class Workload {
   }
 
   void changeRangesFor(Duration duration) {
-    // Off until clients follow splits and merges; see journal/range-changes.md.
-    if (reader == null || !Boolean.getBoolean("gtflow.rangeChanges")) {
+    if (reader == null) {
       return;
     }
     if (rangeChanger == null) {

@@ -19,9 +19,11 @@ import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.JobSummary;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.range.RangeStep;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.server.relay.NumberedRecords;
@@ -78,10 +80,14 @@ final class DeployedJob {
   }
 
   ExecutionPlan getPlan() {
+    return JobDefinitions.decodeDefinition(getJob()).plan();
+  }
+
+  JobInfo getJob() {
     assertThat(simulator.runUntil(() -> cluster.findController().isPresent(), TIMEOUT)).isTrue();
     ClusterView view =
         cluster.findController().orElseThrow().getNode().getControl().getClusterView();
-    return JobDefinitions.decodeDefinition(view.findJob(NAME).orElseThrow()).plan();
+    return view.findJob(NAME).orElseThrow();
   }
 
   JobSummary getSummary() {
@@ -145,6 +151,10 @@ final class DeployedJob {
   CompletableFuture<Void> startRepartition(
       Optional<Integer> count, Map<String, Integer> stageCounts) {
     return admin.repartitionJob(NAME, count, stageCounts);
+  }
+
+  CompletableFuture<Void> startRangeChange(String stageName, RangeStep.Begin step) {
+    return admin.changeRange(NAME, stageName, step);
   }
 
   void flushChannels() {

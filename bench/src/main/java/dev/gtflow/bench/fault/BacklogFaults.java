@@ -144,7 +144,7 @@ final class BacklogFaults {
   /** Returns the milliseconds from {@code killNanos} until the next billing line via the task. */
   private long awaitOutput(TaskSummary task, long killNanos) throws InterruptedException {
     CompletableFuture<Long> output =
-        run.getLatencies().awaitBillingLine(new AffectedKeys(getJob(), List.of(task)));
+        run.getLatencies().awaitBillingLine(new AffectedKeys(List.of(task)));
     long outputNanos =
         poller.pollUntilPresent(
             "output of " + task.name(),
@@ -226,7 +226,10 @@ final class BacklogFaults {
   }
 
   private TaskSummary findCurrentTask(TaskSummary task) {
-    return job.listTasks(status, task.stages().get(0)).get(task.partition());
+    return job.listTasks(status, task.stages().get(0)).stream()
+        .filter(other -> other.partition() == task.partition())
+        .findAny()
+        .orElseThrow();
   }
 
   private List<LocalNode> listOwner(TaskSummary task) {

@@ -129,7 +129,7 @@ public final class FaultInjector {
     return openWindow(kind, detail, record -> true);
   }
 
-  private StallWindow openWindow(String kind, String detail, Predicate<OutputRecord> isAffected) {
+  StallWindow openWindow(String kind, String detail, Predicate<OutputRecord> isAffected) {
     return run.getLatencies()
         .openWindow(kind, detail, run.getClock().getElapsedNanos(), isAffected);
   }
@@ -139,6 +139,10 @@ public final class FaultInjector {
     fetchStatus();
     return failovers.describeFailovers(
         run.getClock().originUnixMillis() + TimeUnit.NANOSECONDS.toMillis(warmupNanos));
+  }
+
+  RangeChanges createRangeChanges(FaultTarget target) {
+    return new RangeChanges(this, job, target.getStageName(), random);
   }
 
   BacklogFaults createBacklogFaults() {
@@ -167,8 +171,7 @@ public final class FaultInjector {
           node, summary.tasks().stream().filter(task -> task.node().equals(node.id())).toList());
     }
     affectedKeys =
-        new AffectedKeys(
-            summary, tasksByFailedNode.values().stream().flatMap(List::stream).toList());
+        new AffectedKeys(tasksByFailedNode.values().stream().flatMap(List::stream).toList());
     boolean hasController =
         status.nodes().stream().anyMatch(node -> node.controller() && ids.contains(node.id()));
     boolean hasLedger =

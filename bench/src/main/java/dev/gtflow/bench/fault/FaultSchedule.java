@@ -35,7 +35,9 @@ public final class FaultSchedule {
     /** Once: a pause for the duration, SIGKILL, and SIGKILL of the next owner during the replay. */
     STORM,
     /** Once: a sender of the target is paused with a full buffer, replaced, and resumed. */
-    ZOMBIE
+    ZOMBIE,
+    /** No fault: a task of the target is split, and the next time its children are merged. */
+    SPLIT
   }
 
   @Option(names = "--fault", description = "One of ${COMPLETION-CANDIDATES}.")
@@ -54,7 +56,7 @@ public final class FaultSchedule {
   public int intervalSeconds = 30;
 
   public void checkOptions() {
-    if (needsBacklog() && !target.isStage()) {
+    if ((needsBacklog() || kind == Kind.SPLIT) && !target.isStage()) {
       throw new IllegalArgumentException(
           "--fault " + kind + " needs --fault-target JOIN, WINDOW or LEDGER, got " + target);
     }
@@ -73,9 +75,14 @@ public final class FaultSchedule {
           ? faults.injectReplayStorm(target, Duration.ofNanos(durationNanos))
           : faults.injectZombie(target, Duration.ofNanos(durationNanos));
     }
+    RangeChanges rangeChanges = injector.createRangeChanges(target);
     for (int count = 0; kind != Kind.NONE && faultNanos + durationNanos < endNanos; count++) {
-      clock.sleepUntil(faultNanos + (count * PHASE_STEP_NANOS) % TimeUnit.SECONDS.toNanos(1));
-      if (kind == Kind.RANDOM) {
+      long phaseNanos =
+          intervalSeconds == 0 ? 0 : (count * PHASE_STEP_NANOS) % TimeUnit.SECONDS.toNanos(1);
+      clock.sleepUntil(faultNanos + phaseNanos);
+      if (kind == Kind.SPLIT) {
+        rangeChanges.changeRange();
+      } else if (kind == Kind.RANDOM) {
         Kind chosenKind = List.of(Kind.KILL, Kind.PAUSE, Kind.RESTART).get(random.nextInt(3));
         injectFault(injector, chosenKind, random.nextLong(durationNanos + 1));
       } else {

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 
 /** One job of a running cluster, administered through the public client. */
@@ -56,12 +55,11 @@ public final class JobHandle implements AutoCloseable {
     return admin.getStatus().join();
   }
 
-  /** Returns the tasks that run {@code stageName}, by partition. */
+  /** Returns the tasks that run {@code stageName}, in hash order. */
   public List<TaskSummary> listTasks(ClusterStatus status, String stageName) {
     return status.findJob(name).stream()
         .flatMap(job -> job.tasks().stream())
         .filter(task -> task.stages().contains(stageName))
-        .sorted(Comparator.comparingInt(TaskSummary::partition))
         .toList();
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.protocol.admin.TaskSummary;
+import dev.gtflow.protocol.range.HashRange;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -36,6 +37,18 @@ class ProgressPollerTest {
 
   private static TaskSummary createTask(String state) {
     return new TaskSummary(
-        "join[0]", List.of("join"), 0, 0, "a", 1, state, "job code failed", 0, 0, 0, 0);
+        "join[0]",
+        List.of("join"),
+        0,
+        0,
+        HashRange.FULL,
+        "a",
+        1,
+        state,
+        "job code failed",
+        0,
+        0,
+        0,
+        0);
   }
 }

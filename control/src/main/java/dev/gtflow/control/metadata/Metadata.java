@@ -328,7 +328,9 @@ public final class Metadata {
     } else if (change instanceof Change.UpdateJob update) {
       Outcome outcome = jobs.updateJob(update);
       if (outcome.isSuccess() && update.restartTasks()) {
-        update.job().listTasks().forEach(health::resumeTask);
+        // Only the stored job has its layouts.
+        jobs.findJob(update.job().id())
+            .ifPresent(job -> job.listTasks().forEach(health::resumeTask));
       }
       return outcome;
     } else if (change instanceof Change.ChangeRanges ranges) {

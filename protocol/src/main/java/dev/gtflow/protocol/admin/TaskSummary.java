@@ -1,5 +1,6 @@
 package dev.gtflow.protocol.admin;
 
+import dev.gtflow.protocol.range.HashRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The status of one task. Its counts restart with each epoch.
  *
  * @param name the first and last processing stage and the partition, as in {@code parse..window[2]}
+ * @param range the routing hashes of its keys
  * @param lagMillis the age of its oldest change that is not yet durable
  */
 public record TaskSummary(
@@ -14,6 +16,7 @@ public record TaskSummary(
     List<String> stages,
     int group,
     int partition,
+    HashRange range,
     String node,
     long epoch,
     String state,

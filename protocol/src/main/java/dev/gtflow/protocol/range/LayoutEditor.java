@@ -83,11 +83,7 @@ final class LayoutEditor {
     changes.add(new RangeChange(Phase.PREPARING, parents, children));
   }
 
-  /** A child waits only for its parents, so they must not finish before their own. */
   private void finishParent(int partition, IntToLongFunction epochs) {
-    requireCondition(
-        original.findChangeAsChild(partition).isEmpty(),
-        "a parent of partition " + partition + " has not finished");
     RangeChange change = removeChange(partition, Phase.STARTED);
     List<RangeMap.Entry> remaining =
         change.parents().stream().filter(parent -> parent.partition() != partition).toList();

@@ -49,8 +49,8 @@ public sealed interface RangeStep {
   record Start(int parent) implements RangeStep {}
 
   /**
-   * Ends a replaced task, and seals its logs. Its output must be acknowledged, its children must
-   * have started, and its own parents must have finished.
+   * Ends a replaced task, and seals its logs. Its children must have started, its senders must have
+   * rerouted, and its output and that of its ancestors must be acknowledged.
    */
   @Tag(4)
   record FinishParent(int parent) implements RangeStep {}

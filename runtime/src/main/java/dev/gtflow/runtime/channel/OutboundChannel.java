@@ -482,12 +482,7 @@ public final class OutboundChannel implements CheckpointParticipant {
   }
 
   private void appendRerouted(int index, Bytes records, OutputBatch batch) {
-    if (index == SuffixSplitter.ANY_INDEX) {
-      unkeyedIndex = chooseReceiver();
-    }
-    getLinkAt(index == SuffixSplitter.ANY_INDEX ? unkeyedIndex : index)
-        .getBuffer()
-        .append(records, batch);
+    getLinkAt(index).getBuffer().append(records, batch);
     openBatchBytes += records.length();
     retainedBytes += records.length();
     metrics.reroutedBytes.add(records.length());

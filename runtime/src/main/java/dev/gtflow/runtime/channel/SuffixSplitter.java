@@ -17,9 +17,6 @@ import java.util.stream.IntStream;
  * states its mark again afterwards.
  */
 final class SuffixSplitter {
-  /** The result's key for records that any receiver may process. */
-  static final int ANY_INDEX = -1;
-
   private final Routing routing;
   private final RecordInspector inspector;
   private final HashRange closedRange;
@@ -28,11 +25,19 @@ final class SuffixSplitter {
   /** The indexes of the successors that take a broadcast from this link, and from no other. */
   private final int[] broadcastIndexes;
 
+  /** Unkeyed records go only to successors, since the other receivers have had later marks. */
+  private final int firstSuccessorIndex;
+
+  private final int successorCount;
+  private int chunkCount;
+
   SuffixSplitter(Routing routing, RecordInspector inspector, HashRange closedRange, RangeMap map) {
     this.routing = routing;
     this.inspector = inspector;
     this.closedRange = closedRange;
     receivers = new RangeLookup(map);
+    firstSuccessorIndex = receivers.selectIndex((int) closedRange.start());
+    successorCount = map.listOverlaps(closedRange).size();
     broadcastIndexes =
         IntStream.range(0, map.entries().size())
             .filter(
@@ -52,6 +57,7 @@ final class SuffixSplitter {
         }
       }
     }
+    chunkCount++;
     Map<Integer, Bytes> parts = new TreeMap<>();
     writers.forEach((index, writer) -> parts.put(index, writer.toBytes().compact()));
     return parts;
@@ -60,7 +66,7 @@ final class SuffixSplitter {
   private int[] selectIndexes(Bytes record) {
     return switch (routing) {
       case HASH -> new int[] {selectByHash(inspector.computeRoutingHash(record))};
-      case ANY -> new int[] {ANY_INDEX};
+      case ANY -> new int[] {firstSuccessorIndex + chunkCount % successorCount};
       case BROADCAST -> broadcastIndexes;
       case FORWARD ->
           throw new IllegalStateException("a receiver of a forwarding channel was split or merged");

@@ -33,6 +33,17 @@ final class TaskGauges {
     registrations.add(
         metrics.addCollector(
             () -> status.get().stageStates().stream().map(this::createSizeSample).toList()));
+    // A registered counter would outlive the task, and splits use ever new partitions.
+    registrations.add(
+        metrics.addCollector(
+            () ->
+                List.of(
+                    new Metrics.Sample(
+                        "gtflow_task_records_total",
+                        "Input records processed.",
+                        /* isCounter= */ true,
+                        List.of(taskLabels),
+                        status.get().processedRecordCount()))));
     addTaskGauge(
         "queued_input_bytes",
         "Input that waits for processing.",

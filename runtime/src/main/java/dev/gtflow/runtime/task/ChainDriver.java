@@ -8,14 +8,12 @@ import dev.gtflow.protocol.admin.StageState;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
-import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.chain.KeyImage;
 import dev.gtflow.runtime.chain.OperatorChain;
 import dev.gtflow.runtime.chain.StateNames;
 import dev.gtflow.runtime.guard.JobThread;
 import dev.gtflow.runtime.monitor.TaskMonitor;
-import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.spec.TaskPhase;
 import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.KeyedStore;
@@ -68,7 +66,6 @@ public final class ChainDriver implements TaskComponent {
   private final KeyedStore store;
   private final OperatorChain chain;
 
-  private final Counter recordCounter;
   private final InputSelector selector;
 
   /** Null unless an idle timer has a long timeout. */
@@ -92,8 +89,7 @@ public final class ChainDriver implements TaskComponent {
       LoadedJob code,
       ChainPorts ports,
       KeyedStore store,
-      TaskLoop loop,
-      NodeServices services) {
+      TaskLoop loop) {
     this.loop = loop;
     this.ports = ports;
     graph = code.graph();
@@ -105,11 +101,6 @@ public final class ChainDriver implements TaskComponent {
         new OperatorChain(
             spec.plan(), spec.group().id(), spec.id().partition(), code, ports, store);
 
-    recordCounter =
-        services
-            .metrics()
-            .counter(
-                "gtflow_task_records_total", "Input records processed.", spec.getMetricLabels());
     flushWaiters = new FlushWaiters(chain.getCalls());
     lastOpenNanos = loop.nowNanos();
     selector = new InputSelector(spec, phase, chain, ports, store.getNodeMemory());
@@ -325,7 +316,7 @@ public final class ChainDriver implements TaskComponent {
         input.port().processRecords(records.array(), records.offset(), records.length());
     if (byteCount > 0) {
       int recordCount = (int) (chain.getProcessedRecordCount() - previousCount);
-      recordCounter.add(recordCount);
+
       input.queue().consume(byteCount, recordCount);
     }
     return byteCount > 0;

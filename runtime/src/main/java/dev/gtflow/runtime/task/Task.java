@@ -432,8 +432,7 @@ public final class Task implements TaskContext, ChannelContext {
             return;
           }
           ChainDriver driver =
-              new ChainDriver(
-                  spec, phase, code.join(), ports, loader.createStore(), loop, services);
+              new ChainDriver(spec, phase, code.join(), ports, loader.createStore(), loop);
           addComponent(driver);
 
           addParticipant(SectionNames.KEYED_STATE, driver.getStore().getLog());

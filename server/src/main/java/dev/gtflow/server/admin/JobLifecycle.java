@@ -32,7 +32,10 @@ final class JobLifecycle {
           : context.getJobCatalog().deleteJob(jobId);
     }
     if (request.action() == ChangeJob.Action.ABORT) {
-      return context.retryConflicts(isActive, () -> abortChange(request)).thenRun(() -> {});
+      return context
+          .retryConflicts(isActive, () -> abortChange(request))
+          .thenCompose(aborted -> context.retryConflicts(isActive, () -> requireOldRanges(aborted)))
+          .thenRun(() -> {});
     }
     JobState state =
         request.action() == ChangeJob.Action.STOP ? JobState.STOPPED : JobState.RUNNING;
@@ -51,15 +54,9 @@ final class JobLifecycle {
     }
     Optional<Reconfiguration> resize = Repartitioner.findPending(job);
     if (resize.isPresent()) {
-      CompletableFuture<?> reverted =
-          resize.get().failure().isEmpty()
-              ? Repartitioner.revertChange(context, job, "the change was aborted")
-              : CompletableFuture.completedFuture(null);
-      return reverted.thenApply(
-          unused -> {
-            throw Retries.createUnavailable(
-                "job \"" + job.name() + "\" is returning to its old ranges");
-          });
+      return resize.get().failure().isEmpty()
+          ? Repartitioner.revertChange(context, job, "the change was aborted")
+          : CompletableFuture.completedFuture(job);
     }
     if (!ReconfigurationSteps.listUsedGroups(job, definition).equals(job.groups())) {
       return steps.abortUpload(job, request.operationId());
@@ -73,6 +70,15 @@ final class JobLifecycle {
     return ReconfigurationSteps.hasBegun(job, request.operationId())
         ? CompletableFuture.completedFuture(job)
         : steps.abortUpload(job, request.operationId());
+  }
+
+  private CompletableFuture<JobInfo> requireOldRanges(JobInfo aborted) {
+    if (context.getJob(aborted.id()).version() <= aborted.version()
+        && Repartitioner.findPending(aborted).isPresent()) {
+      throw Retries.createUnavailable(
+          "job \"" + aborted.name() + "\" is returning to its old ranges");
+    }
+    return CompletableFuture.completedFuture(aborted);
   }
 
   private CompletableFuture<JobInfo> setState(FindJob.JobVersion expected, JobState state) {

@@ -2,11 +2,13 @@ package dev.gtflow.server.admin;
 
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.api.internal.plan.OrderOrigins;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.ChangeRange;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.range.RangeChange;
 import dev.gtflow.protocol.range.RangeLayout;
 import dev.gtflow.protocol.range.RangeMap;
@@ -70,6 +72,13 @@ final class RangeRequest {
           "stages "
               + chain.getStageNames()
               + " exchange ordered records without a key, so only a repartitioning can change them");
+    }
+    if (request.step().childRanges().contains(HashRange.FULL)
+        && OrderOrigins.needsSecondTask(plan, chain)) {
+      throw createRefusal(
+          "dead letters may wait for stages "
+              + chain.getStageNames()
+              + ", so only a repartitioning can merge all of their tasks");
     }
     TaskLimit.checkAddedTasks(
         context.getCluster(), request.step().childRanges().size() - parents.size());

@@ -21,12 +21,6 @@ import java.util.stream.Stream;
  * ReconfigurationDriver} migrates the job.
  */
 final class RepartitionRequest {
-  /**
-   * Avoids the pause of all keys, and retired tasks. It is off until producers and readers follow
-   * splits and merges; see journal/range-changes.md.
-   */
-  private static final boolean USES_RANGE_CHANGES = Boolean.getBoolean("gtflow.rangeChanges");
-
   private final AdminContext context;
   private final RepartitionJob request;
   private final BooleanSupplier isActive;
@@ -63,8 +57,10 @@ final class RepartitionRequest {
     }
     TaskLimit.checkPlanChange(context.getCluster(), definition.plan(), plan.get());
     TaskLimit.checkStateSizes(context.getCluster(), job, definition.plan(), plan.get());
-    Optional<ExecutionPlan> resized = TaskLayouts.findResizedPlan(definition.plan(), plan.get());
-    if (USES_RANGE_CHANGES && resized.isPresent()) {
+    Optional<ExecutionPlan> resized =
+        TaskLayouts.findResizedPlan(
+            definition.plan(), plan.get(), groupId -> job.getGroup(groupId).partitionCount());
+    if (resized.isPresent()) {
       return new ReconfigurationSteps(context)
           .beginResize(job, request.operationId(), resized.get())
           .thenApply(RepartitionRequest::requireSuccess);

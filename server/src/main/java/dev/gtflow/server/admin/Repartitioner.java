@@ -4,6 +4,7 @@ import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.api.internal.plan.Reconfiguration;
+import dev.gtflow.api.internal.plan.TaskLayouts;
 import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
@@ -54,22 +55,28 @@ final class Repartitioner {
                     job.getRangeMap(chain.groupId()), chain.partitionCount()));
   }
 
-  /** Turns back to the old plan, or ends with the present ranges if that has failed too. */
+  /** Turns back to the old plan, or ends with the present ranges if that is impossible. */
   static CompletableFuture<JobInfo> revertChange(AdminContext context, JobInfo job, String cause) {
     JobDefinition definition = JobDefinitions.decodeDefinition(job);
     Reconfiguration change = definition.reconfiguration().orElseThrow();
+    ExecutionPlan oldPlan = definition.plan();
+    boolean isReversible =
+        change.failure().isEmpty()
+            && TaskLayouts.findResizedPlan(
+                    oldPlan, oldPlan, groupId -> job.getGroup(groupId).partitionCount())
+                .isPresent();
     String failure =
-        ReconfigurationSteps.shortenFailure(
-            change
-                .failure()
-                .map(first -> first + "; restoring the equal ranges failed too: " + cause)
-                .orElse(cause));
+        isReversible
+            ? cause
+            : change.failure().map(first -> first + "; then ").orElse("")
+                + cause
+                + "; some ranges remain changed";
     JobDefinition reverted =
-        definition.finishReconfiguration(change.operationId(), "", Optional.of(failure));
-    if (change.failure().isEmpty()) {
+        definition.finishReconfiguration(
+            change.operationId(), "", Optional.of(ReconfigurationSteps.shortenFailure(failure)));
+    if (isReversible) {
       reverted =
-          reverted.withReconfiguration(
-              reverted.reconfiguration().orElseThrow().withPlan(definition.plan()));
+          reverted.withReconfiguration(reverted.reconfiguration().orElseThrow().withPlan(oldPlan));
     }
     return updateDefinition(context, job, reverted);
   }

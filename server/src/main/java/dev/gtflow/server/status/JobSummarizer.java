@@ -25,6 +25,9 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.range.HashRange;
+import dev.gtflow.protocol.range.RangeLayout;
+import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.runtime.monitor.TaskStatus;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import java.util.ArrayList;
@@ -67,8 +70,17 @@ final class JobSummarizer {
       List<String> stages =
           chain.map(ChainPlan::getStageNames).orElse(List.of(describeSystemGroup(group)));
       String groupName = chain.map(JobSummarizer::describeChain).orElse(describeSystemGroup(group));
-      for (TaskId task : group.listTasks(job.id())) {
-        (chain.isPresent() ? tasks : systemTasks).add(summarizeTask(task, groupName, stages));
+      RangeLayout layout = group.getLayout();
+      for (RangeMap.Entry entry : layout.listTaskEntries()) {
+        TaskId task = new TaskId(job.id(), group.id(), entry.partition());
+        if (layout.map().findEntry(entry.partition()).isPresent()) {
+          (chain.isPresent() ? tasks : systemTasks)
+              .add(summarizeTask(task, entry.range(), groupName, stages));
+        } else {
+          String role = layout.isClosed(entry.partition()) ? "(closed)" : "(preparing)";
+          systemTasks.add(
+              summarizeTask(task, entry.range(), role + " " + groupName, List.of(role)));
+        }
       }
     }
     return new JobSummary(
@@ -235,7 +247,8 @@ final class JobSummarizer {
             });
   }
 
-  private TaskSummary summarizeTask(TaskId task, String groupName, List<String> stages) {
+  private TaskSummary summarizeTask(
+      TaskId task, HashRange range, String groupName, List<String> stages) {
     String name = groupName + "[" + task.partition() + "]";
     Optional<TaskAssignment> assignment = cluster.findAssignment(task);
     String nodeId = assignment.map(TaskAssignment::nodeId).orElse("");
@@ -252,6 +265,7 @@ final class JobSummarizer {
           stages,
           task.groupId(),
           task.partition(),
+          range,
           nodeId,
           epoch,
           UNKNOWN,
@@ -266,6 +280,7 @@ final class JobSummarizer {
         stages,
         task.groupId(),
         task.partition(),
+        range,
         nodeId,
         status.epoch(),
         StatusService.formatConstant(status.state()),

@@ -187,11 +187,9 @@ class AdminServiceTest {
               : 0;
     }
 
-    assertFailure(
-        cluster.admin.repartitionJob(JOB, Optional.of(2), Map.of()),
-        JobCatalog.JOB_CONFLICT,
-        "shorten the job's parameters");
-    assertThat(cluster.getJob().state()).isEqualTo("running");
+    // Splits and merges add no plan to the metadata.
+    cluster.awaitResult(cluster.admin.repartitionJob(JOB, Optional.of(5), Map.of()));
+    assertThat(cluster.getJob().tasks()).hasSize(10);
     cluster.awaitResult(upgradeWithLongParameter(length - 1));
     cluster.awaitResult(cluster.upgradeJob(Map.of("factor", "1")));
     cluster.awaitResult(cluster.admin.repartitionJob(JOB, Optional.of(2), Map.of()));

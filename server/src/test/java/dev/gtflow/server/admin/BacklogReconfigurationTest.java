@@ -67,7 +67,7 @@ class BacklogReconfigurationTest {
   void upgradeCountsTheBacklogOfATaskWhoseFactoryFailed() {
     deployJob(Map.of("delayMillis", "50"));
     sendLines(index -> "k" + index % 97);
-    repartitionJob(4);
+    storeBacklog();
     cluster.awaitResult(cluster.admin.changeJob(AdminCluster.JOB, ChangeJob.Action.STOP));
     isFactoryBroken.set(true);
 
@@ -83,7 +83,7 @@ class BacklogReconfigurationTest {
   void upgradeCountsTheUncommittedBacklogOfASuspendedTask() {
     deployJob(Map.of("delayMillis", "3", "resumingSequence", "" + (LINE_COUNT - 1)));
     sendLines(index -> "k");
-    repartitionJob(4);
+    storeBacklog();
     // Without a delay, no checkpoint separates the last records from the failure.
     isSlow.set(false);
     cluster.simulator.runFor(Duration.ofSeconds(10));
@@ -185,6 +185,12 @@ class BacklogReconfigurationTest {
             IntStream.range(0, LINE_COUNT)
                 .mapToObj(index -> createKey.apply(index) + "," + index)
                 .toArray(String[]::new)));
+  }
+
+  /** A merge of all tasks migrates this job, and the children of a split inherit the backlog. */
+  private void storeBacklog() {
+    repartitionJob(1);
+    repartitionJob(4);
   }
 
   private void repartitionJob(int partitionCount) {

@@ -119,9 +119,10 @@ class ReconfigurationTest {
   @ParameterizedTest
   @CsvSource({"QUIESCING, true", "IMPORTING, true", "QUIESCING, false", "IMPORTING, false"})
   void abortRestoresTheOldJob(JobState state, boolean isUpgrade) {
-    deployAndSend(Map.of("delayMillis", "2", "startMillis", "500"));
+    // Only a repartitioning that fuses the stages has these states.
+    deployAndSend(Map.of("delayMillis", "2", "startMillis", "500", "isShuffled", "" + isUpgrade));
     CompletableFuture<Void> change =
-        isUpgrade ? cluster.upgradeJob(Map.of("version", "2")) : repartitionJob(4);
+        isUpgrade ? cluster.upgradeJob(Map.of("version", "2")) : repartitionJob(2);
     assertThat(
             cluster.simulator.runUntil(() -> cluster.getJobState() == state, AdminCluster.TIMEOUT))
         .isTrue();

@@ -47,6 +47,19 @@ public final class OrderOrigins {
             || !isCheckedBySender(plan, channel));
   }
 
+  /**
+   * Returns whether a record may wait for a task of {@code chain} that does not own its key, in
+   * order to become a dead letter. A merge into one task would accept it.
+   */
+  public static boolean needsSecondTask(ExecutionPlan plan, ChainPlan chain) {
+    return chain.inboundChannels().stream()
+        .map(ChannelPlan::channel)
+        .anyMatch(
+            channel ->
+                plan.graph().getStage(channel.toStage()).findDeadLetterIndex() >= 0
+                    && isCheckedBySender(plan, channel));
+  }
+
   /** Returns whether one sender of an ordered channel has records of several origins. */
   public static boolean isMergedBefore(ExecutionPlan plan, Channel channel) {
     int originCount = countOrigins(plan, channel);

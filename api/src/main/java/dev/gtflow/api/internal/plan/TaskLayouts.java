@@ -28,10 +28,10 @@ public final class TaskLayouts {
 
   /**
    * Returns {@code newPlan}, which has the graph of {@code oldPlan}, with the old group ids, if
-   * splits and merges can lead to it.
+   * splits and merges can lead to it from the groups' present {@code taskCounts}.
    */
   public static Optional<ExecutionPlan> findResizedPlan(
-      ExecutionPlan oldPlan, ExecutionPlan newPlan) {
+      ExecutionPlan oldPlan, ExecutionPlan newPlan, IntUnaryOperator taskCounts) {
     ExecutionPlan resized = reuseGroupIds(newPlan, oldPlan);
     boolean isReachable =
         resized.chains().stream()
@@ -41,8 +41,10 @@ public final class TaskLayouts {
                   return chain.stages().equals(old.stages())
                       && chain.inboundChannels().equals(old.inboundChannels())
                       && chain.checkpointed() == old.checkpointed()
-                      && (chain.partitionCount() == old.partitionCount()
-                          || chain.canChangeRanges());
+                      && (chain.partitionCount() == old.partitionCount() || chain.canChangeRanges())
+                      && (chain.partitionCount() > 1
+                          || taskCounts.applyAsInt(chain.groupId()) == 1
+                          || !OrderOrigins.needsSecondTask(oldPlan, old));
                 });
     return isReachable ? Optional.of(resized) : Optional.empty();
   }
