@@ -77,7 +77,7 @@ class BinaryInvoicingTest {
           "send words tariffs " + Files.writeString(directory.resolve("t"), TARIFFS));
       startConnector(cluster, broker, "fuel").awaitExit(0);
       ChildProcess connector = startConnector(cluster, broker, "telemetry");
-      connector.waitUntil(() -> tolls.getLegCount() >= 10 * TRUCK_COUNT);
+      assertThat(tolls.tryAwaitRequests(10 * TRUCK_COUNT)).isTrue();
       cluster.restartNode();
       connector.awaitExit(0);
       cluster.runCommand("flush words");

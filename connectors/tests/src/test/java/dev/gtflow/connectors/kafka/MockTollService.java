@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -21,6 +22,7 @@ final class MockTollService implements AutoCloseable {
   private final HttpServer server;
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final AtomicInteger requestCount = new AtomicInteger();
+  private final Semaphore arrivals = new Semaphore(0);
   private final Map<String, BigDecimal> tollsByIdempotencyKey = new ConcurrentHashMap<>();
 
   MockTollService() throws IOException {
@@ -32,6 +34,11 @@ final class MockTollService implements AutoCloseable {
 
   String getAddress() {
     return "http://127.0.0.1:" + server.getAddress().getPort() + "/tolls";
+  }
+
+  /** Returns false if fewer than {@code count} requests arrive within 2 minutes. */
+  boolean tryAwaitRequests(int count) throws InterruptedException {
+    return arrivals.tryAcquire(count, 2, TimeUnit.MINUTES);
   }
 
   /** Returns the number of different idempotency keys. */
@@ -46,6 +53,7 @@ final class MockTollService implements AutoCloseable {
           tollsByIdempotencyKey.computeIfAbsent(
               exchange.getRequestHeaders().getFirst("Idempotency-Key"),
               key -> new BigDecimal(form.substring(form.indexOf("km=") + 3)).movePointLeft(1));
+      arrivals.release();
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
       byte[] body = toll.toPlainString().getBytes(StandardCharsets.UTF_8);
       exchange.sendResponseHeaders(
