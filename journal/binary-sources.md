@@ -22,10 +22,12 @@ An idle timeout for partitions was rejected: a stalled connector and a silent pa
 ## Checks
 
 `BinaryInvoicingTest` runs the invoicing example on real processes, with a broker and a mock toll service: a backlog of 35 days, a killed node, an added partition, and exact invoices.
+It passes with 40 trucks and, with `-Dgtflow.truckCount=200`, with 75,600 positions.
 Half of the simulation's event-time runs have a binary source.
 
 ## Not done
 
 - The simulation has no source that is keyed by the record's key, and no deletions. Only the testkit covers those.
 - The key rule decodes a whole record to route it. A network port with a CPU budget should read the key in place.
+- The throughput of a binary source has not been measured.
 - Kafka headers are not passed. `send` and HTTP cannot feed a binary source.
