@@ -163,6 +163,10 @@ class MessageLoadTest {
         .toArray();
   }
 
+  private static String getPhaseName(List<String> labels) {
+    return labels.get(1) + ": " + labels.get(3);
+  }
+
   private Map<String, Double> sumCounters() {
     Map<String, Double> totals = new TreeMap<>();
     for (SimulatedNode node : cluster.getNodes()) {
@@ -173,11 +177,10 @@ class MessageLoadTest {
         } else if (sample.name().equals("gtflow_phases_total") && labels.contains("quorum")) {
           totals.merge(
               "quorums below %5s ms".formatted(labels.get(5)), sample.value(), Double::sum);
-        } else if (sample.name().equals("gtflow_phases_total") && labels.contains("write queue")) {
-          totals.merge("passes of " + labels.get(3), sample.value(), Double::sum);
-        } else if (sample.name().equals("gtflow_phase_microseconds_total")
-            && labels.contains("quorum")) {
-          totals.merge("ms until quorums", sample.value() / 1000, Double::sum);
+        } else if (sample.name().equals("gtflow_phases_total")) {
+          totals.merge(getPhaseName(labels), sample.value(), Double::sum);
+        } else if (sample.name().equals("gtflow_phase_microseconds_total")) {
+          totals.merge(getPhaseName(labels) + ", ms", sample.value() / 1000, Double::sum);
         } else if (sample
             .name()
             .matches(
