@@ -4,8 +4,6 @@ import dev.gtflow.protocol.ingest.ProduceBatch;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -25,10 +23,8 @@ final class SourceQueue implements InputQueue {
   private final BatchQueue batches = new BatchQueue();
   private final LongSupplier clock;
 
-  /** For each queued batch, when the oldest input known at its arrival began to wait. */
-  private final Map<Long, Long> waitStartNanos = new LinkedHashMap<>();
-
-  private long batchCount;
+  /** Heads a circular list of the queued batches, which may complete in any order. */
+  private final QueuedBatch head = new QueuedBatch(0, (records, recordCount, isComplete) -> {});
 
   /** The unexpired reports that no later one supersedes, so their wait starts increase. */
   private final Deque<Report> reports = new ArrayDeque<>();
@@ -56,24 +52,13 @@ final class SourceQueue implements InputQueue {
 
   @Override
   public void submit(String senderId, boolean isBulk, Bytes batch, ProgressListener listener) {
-    Long batchNumber = batchCount++;
     long nowNanos = clock.getAsLong();
     if (batches.isEmpty()) {
       lastProgressNanos = nowNanos;
     }
-    batches.submit(
-        senderId,
-        isBulk,
-        batch,
-        (records, recordCount, isBatchComplete) -> {
-          lastStallEndNanos = getLastStallEndNanos();
-          lastProgressNanos = clock.getAsLong();
-          if (isBatchComplete) {
-            waitStartNanos.remove(batchNumber);
-          }
-          listener.onProcessed(records, recordCount, isBatchComplete);
-        });
-    waitStartNanos.put(batchNumber, getProducerWaitStartNanos(nowNanos));
+    QueuedBatch queued = new QueuedBatch(getProducerWaitStartNanos(nowNanos), listener);
+    batches.submit(senderId, isBulk, batch, queued);
+    queued.linkAfter(head);
   }
 
   @Override
@@ -133,16 +118,21 @@ final class SourceQueue implements InputQueue {
   long getWatermarkNanos() {
     long nowNanos = clock.getAsLong();
     long unreportedNanos = Math.max(REPORT_LATENCY_NANOS, unreportedWaitNanos.getAsLong());
-    return waitStartNanos.values().stream()
-        .reduce(
-            Math.min(getProducerWaitStartNanos(nowNanos), nowNanos - unreportedNanos), Math::min);
+    long watermarkNanos = Math.min(getProducerWaitStartNanos(nowNanos), nowNanos - unreportedNanos);
+    for (QueuedBatch batch = head.next; batch != head; batch = batch.next) {
+      watermarkNanos = Math.min(watermarkNanos, batch.waitStartNanos);
+    }
+    return watermarkNanos;
   }
 
   /** Returns when queued input last waited for long without any progress, which may be now. */
   long getLastStallEndNanos() {
-    long nowNanos = clock.getAsLong();
+    return computeStallEndNanos(clock.getAsLong());
+  }
+
+  private long computeStallEndNanos(long nowNanos) {
     boolean isStalled =
-        !waitStartNanos.isEmpty() && nowNanos - lastProgressNanos > stallThresholdNanos.getAsLong();
+        head.next != head && nowNanos - lastProgressNanos > stallThresholdNanos.getAsLong();
     return isStalled ? nowNanos : lastStallEndNanos;
   }
 
@@ -154,6 +144,43 @@ final class SourceQueue implements InputQueue {
   private void removeExpiredReports(long nowNanos) {
     while (!reports.isEmpty() && reports.getFirst().expiryNanos() <= nowNanos) {
       reports.removeFirst();
+    }
+  }
+
+  /** One object for each batch, since a task may get tens of thousands of them a second. */
+  private final class QueuedBatch implements ProgressListener {
+    /** When the oldest input known at the batch's arrival began to wait. */
+    final long waitStartNanos;
+
+    final ProgressListener listener;
+    QueuedBatch previous = this;
+    QueuedBatch next = this;
+
+    QueuedBatch(long waitStartNanos, ProgressListener listener) {
+      this.waitStartNanos = waitStartNanos;
+      this.listener = listener;
+    }
+
+    void linkAfter(QueuedBatch predecessor) {
+      previous = predecessor;
+      next = predecessor.next;
+      previous.next = this;
+      next.previous = this;
+    }
+
+    @Override
+    public void onProcessed(Bytes records, int recordCount, boolean isBatchComplete) {
+      long nowNanos = clock.getAsLong();
+      lastStallEndNanos = computeStallEndNanos(nowNanos);
+      lastProgressNanos = nowNanos;
+      if (isBatchComplete) {
+        previous.next = next;
+        next.previous = previous;
+        // A promoted batch would otherwise keep its younger neighbors from being collected.
+        previous = this;
+        next = this;
+      }
+      listener.onProcessed(records, recordCount, isBatchComplete);
     }
   }
 }
