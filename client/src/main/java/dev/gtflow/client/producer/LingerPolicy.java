@@ -18,6 +18,9 @@ final class LingerPolicy {
   private static final long LIMIT_NANOS_PER_SENDER = 200_000;
   private static final int MAX_SENDERS_PER_TICK = 16_384;
 
+  /** At one frame a tick, this many clients take about a quarter of a server's main loop. */
+  private static final int MAX_CLIENTS_PER_TICK = 2560;
+
   /** At this size a message costs less than processing its records. */
   private static final double TARGET_BYTES_PER_NODE = 64 << 10;
 
@@ -28,6 +31,7 @@ final class LingerPolicy {
   private long lastAppendNanos = -1;
   private double bytesPerNano = Double.MAX_VALUE;
   private int senderCount;
+  private int clientCount;
   private long checkpointIntervalNanos;
 
   static boolean isWideFanOut(int nodeCount) {
@@ -43,6 +47,11 @@ final class LingerPolicy {
 
   void setSenderCount(int count) {
     senderCount = count;
+  }
+
+  /** Sets how many clients the producer's server has. */
+  void setClientCount(int count) {
+    clientCount = count;
   }
 
   /** Takes 0 for a job without a target. */
@@ -61,7 +70,7 @@ final class LingerPolicy {
    * The limit reaches a tick at 1,250 senders, and exceeds it only where frames would fill a core.
    */
   private long computeFanInLimitNanos() {
-    return senderCount > MAX_SENDERS_PER_TICK
+    return senderCount > MAX_SENDERS_PER_TICK || clientCount > MAX_CLIENTS_PER_TICK
         ? ScheduleRules.MAX_NORMAL_INTERVAL_NANOS
         : Math.min(
             senderCount * LIMIT_NANOS_PER_SENDER, ScheduleRules.MAX_NORMAL_INTERVAL_NANOS / 2);

@@ -111,6 +111,7 @@ public abstract class PartitioningProducer {
   /** Returns how long the caller should collect records before the next append. */
   public long computeLingerNanos() {
     session.lingerPolicy.setSenderCount(session.estimateProducerCount());
+    session.lingerPolicy.setClientCount(routes.getClientCount());
     session.lingerPolicy.setLatencyMillis(routes.getLatencyMillis());
     return settings
         .linger()

@@ -138,6 +138,11 @@ public final class Checkpointer implements Committer {
   }
 
   @Override
+  public void setTimeNanos(long nowNanos) {
+    snapshotPolicy.setTimeNanos(nowNanos);
+  }
+
+  @Override
   public CompletableFuture<Void> commit() {
     int flags = 0;
     if (!isInSnapshotPass

@@ -18,6 +18,9 @@ public interface Committer {
    */
   boolean prepareCommit();
 
+  /** Precedes a scheduled commit, with the time of the task's loop. */
+  default void setTimeNanos(long nowNanos) {}
+
   /** Starts a commit of all changes. Futures complete in order, on the task's loop. */
   CompletableFuture<Void> commit();
 }

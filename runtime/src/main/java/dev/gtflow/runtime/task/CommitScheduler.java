@@ -128,6 +128,7 @@ final class CommitScheduler {
       deferralTimer = null;
     }
     long startNanos = loop.nowNanos();
+    committer.setTimeNanos(startNanos);
     CompletableFuture<Void> committed = committer.commit();
     captureTimer.recordNanos(loop.nowNanos() - startNanos);
     CompletableFuture<Void> result = nextCommit;

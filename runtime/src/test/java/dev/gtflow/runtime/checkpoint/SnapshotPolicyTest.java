@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.checkpoint;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,5 +37,22 @@ class SnapshotPolicyTest {
     }
 
     assertThat(deltaMebibytes).isEqualTo(expectedDeltaMebibytes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"250,60,1024,8000", "8,60,1024,5000", "8,1020,1024,512", "8,60,100,128"})
+  void frequentCheckpointsDeferALargePassWithinBounds(
+      long intervalMillis, long checkpointKibibytes, long passKibibytes, long expectedMillis) {
+    SnapshotPolicy policy = new SnapshotPolicy(CheckpointLimits.DEFAULT.minDeltaBytes());
+    policy.recordCheckpoint((passKibibytes - 4) << 10, CheckpointFragment.ENDS_SNAPSHOT);
+
+    long elapsedMillis = 0;
+    do {
+      policy.recordCheckpoint(checkpointKibibytes << 10, 0);
+      elapsedMillis += intervalMillis;
+      policy.setTimeNanos(MILLISECONDS.toNanos(elapsedMillis));
+    } while (!policy.isSnapshotDue());
+
+    assertThat(elapsedMillis).isEqualTo(expectedMillis);
   }
 }
