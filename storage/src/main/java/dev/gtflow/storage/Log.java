@@ -1,6 +1,7 @@
 package dev.gtflow.storage;
 
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.storage.coding.CodedEntry;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,19 @@ public interface Log {
    * bytes of incomplete appends, and must never modify the entry's array.
    */
   CompletableFuture<Void> append(Bytes entry);
+
+  /** Like {@link #append(Bytes)}, for a result of {@link #encodeEntry}. */
+  default CompletableFuture<Void> append(CodedEntry entry) {
+    return append(entry.getData());
+  }
+
+  /**
+   * Does the erasure coding of an append in advance. Unlike the other methods, any thread may call
+   * it, which spares the main loop that work.
+   */
+  default CodedEntry encodeEntry(Bytes entry) {
+    return CodedEntry.wrap(entry);
+  }
 
   /**
    * Reads consecutive durable entries: at least one, and about {@code maxBytes} at most. The result

@@ -5,6 +5,7 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.run.compaction.RunOutput;
 import dev.gtflow.runtime.run.read.Run;
 import dev.gtflow.storage.Log;
+import dev.gtflow.storage.coding.CodedEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -64,7 +65,8 @@ final class RunAppender implements RunOutput {
   }
 
   private void appendEntry() {
-    Bytes entry = chunks.size() == 1 ? chunks.get(0) : Bytes.concatenate(chunks);
+    CodedEntry entry =
+        log.encodeEntry(chunks.size() == 1 ? chunks.get(0) : Bytes.concatenate(chunks));
     chunks.clear();
     CompletableFuture<Void> durable = new CompletableFuture<>();
     appends.add(durable);

@@ -4,6 +4,7 @@ import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.checkpoint.TaskLog;
 import dev.gtflow.storage.Log;
+import dev.gtflow.storage.coding.CodedEntry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -13,10 +14,14 @@ final class LogBridge implements TaskLog {
   /** Above a client's longest timeout, so the waiting queries have been abandoned. */
   private static final long QUERY_STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** The log keeps the shards of this much input anyway. Those of more would add to the heap. */
+  private static final long MAX_CODED_BYTES = 8 << 20;
+
   private final Log log;
   private final TaskLoop loop;
   private long firstIndex;
   private long endIndex;
+  private long pendingBytes;
   private int pendingQueryCount;
   private long queryProgressNanos;
 
@@ -41,7 +46,12 @@ final class LogBridge implements TaskLog {
   @Override
   public CompletableFuture<Void> append(Bytes entry) {
     endIndex++;
-    return loop.callMainLoop(() -> log.append(entry));
+    // The entry is still in this core's cache.
+    CodedEntry coded =
+        pendingBytes < MAX_CODED_BYTES ? log.encodeEntry(entry) : CodedEntry.wrap(entry);
+    int byteCount = entry.length();
+    pendingBytes += byteCount;
+    return loop.callMainLoop(() -> log.append(coded)).thenRun(() -> pendingBytes -= byteCount);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.gtflow.server.backup;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.storage.Log;
+import dev.gtflow.storage.coding.CodedEntry;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -52,7 +53,17 @@ final class CopyableLog implements Log {
   }
 
   @Override
+  public CodedEntry encodeEntry(Bytes entry) {
+    return log.encodeEntry(entry);
+  }
+
+  @Override
   public CompletableFuture<Void> append(Bytes entry) {
+    return append(CodedEntry.wrap(entry));
+  }
+
+  @Override
+  public CompletableFuture<Void> append(CodedEntry entry) {
     CompletableFuture<Void> result = new CompletableFuture<>();
     lastAppend = log.append(entry);
     pendingAppends.add(result);

@@ -31,10 +31,13 @@ public final class ReedSolomon {
   private final int shardCount;
 
   // For a wide stripe, computing either matrix takes longer than multiplying a small entry by it.
-  private int @Nullable [][] parityMatrix;
+  private volatile int @Nullable [][] parityMatrix;
   private Inverse lastInverse = new Inverse(List.of(), new int[0][]);
 
-  /** Creates a code for one thread. Reuse it for consecutive entries, since it caches matrices. */
+  /**
+   * Creates a code with which any thread may encode, and one decode. Reuse it for consecutive
+   * entries, since it caches matrices.
+   */
   public ReedSolomon(int dataShardCount, int shardCount) {
     this.dataShardCount = dataShardCount;
     this.shardCount = shardCount;

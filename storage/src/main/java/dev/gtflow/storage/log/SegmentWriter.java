@@ -8,6 +8,7 @@ import dev.gtflow.protocol.metrics.PhaseTimer;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Route;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.storage.coding.CodedEntry;
 import dev.gtflow.storage.coding.ReedSolomon;
 import dev.gtflow.storage.journal.LogMarks;
 import dev.gtflow.storage.journal.Shard;
@@ -98,7 +99,7 @@ final class SegmentWriter {
   private final PhaseTimer halfTimer;
   private final PhaseTimer fourFifthsTimer;
   private final PhaseTimer quorumTimer;
-  private final Deque<Bytes> waitingEntries = new ArrayDeque<>();
+  private final Deque<CodedEntry> waitingEntries = new ArrayDeque<>();
   private final NavigableMap<Long, InFlightEntry> window = new TreeMap<>();
 
   /** By member: the index after the last entry that it has confirmed, also after a quorum. */
@@ -157,7 +158,11 @@ final class SegmentWriter {
             segment, oldest.confirmedMask, fullMask, waitNanos, silentTickCount * TICK_NANOS));
   }
 
-  void addEntry(Bytes entry) {
+  ReedSolomon getCode() {
+    return code;
+  }
+
+  void addEntry(CodedEntry entry) {
     waitingEntries.add(entry);
     fillWindow();
   }
@@ -246,12 +251,12 @@ final class SegmentWriter {
         && windowBytes < MAX_WINDOW_BYTES
         && window.size() < maxWindowEntries) {
       long startNanos = context.loop().nowNanos();
-      Bytes data = waitingEntries.remove();
+      CodedEntry next = waitingEntries.remove();
       InFlightEntry entry =
           new InFlightEntry(
               quorumIndex + window.size(),
-              data.length(),
-              code.encodeEntry(data),
+              next.getData().length(),
+              next.toShards(code),
               context.loop().nowNanos());
       entry.retransmitTick = countTicksUntilRetransmission();
       window.put(entry.index, entry);

@@ -6,6 +6,8 @@ import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.cluster.SegmentId;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.storage.Log;
+import dev.gtflow.storage.coding.CodedEntry;
+import dev.gtflow.storage.coding.ReedSolomon;
 import dev.gtflow.storage.journal.LogMarks;
 import dev.gtflow.storage.shard.ShardMessages.AppendResult;
 import dev.gtflow.storage.shard.ShardMessages.AppendStatus;
@@ -51,6 +53,7 @@ final class StripedLog implements Log, SegmentWriter.Listener {
   private final Deque<PendingEntry> pendingEntries = new ArrayDeque<>();
   private @Nullable LogRecovery recovery;
   private @Nullable SegmentWriter writer;
+  private volatile @Nullable ReedSolomon latestCode;
   private long segmentStartNanos;
   private long attemptStartNanos;
   private long backoffNanos;
@@ -111,7 +114,19 @@ final class StripedLog implements Log, SegmentWriter.Listener {
   }
 
   @Override
+  public CodedEntry encodeEntry(Bytes entry) {
+    ReedSolomon code = latestCode;
+    return code == null ? CodedEntry.wrap(entry) : CodedEntry.encode(entry, code);
+  }
+
+  @Override
   public CompletableFuture<Void> append(Bytes entry) {
+    return append(CodedEntry.wrap(entry));
+  }
+
+  @Override
+  public CompletableFuture<Void> append(CodedEntry coded) {
+    Bytes entry = coded.getData();
     if (entry.length() > MAX_ENTRY_BYTES) {
       throw new IllegalArgumentException(
           "entry has " + entry.length() + " bytes; the limit is " + MAX_ENTRY_BYTES);
@@ -119,7 +134,7 @@ final class StripedLog implements Log, SegmentWriter.Listener {
     CompletableFuture<Void> durable = new CompletableFuture<>();
     pendingEntries.add(new PendingEntry(entry, getMarks(), durable));
     if (writer != null) {
-      writer.addEntry(entry);
+      writer.addEntry(coded);
     }
     return durable;
   }
@@ -372,7 +387,8 @@ final class StripedLog implements Log, SegmentWriter.Listener {
         .forEach(member -> context.failures().reportUnresponsive(member.nodeId()));
     writer = next;
     rewriteEndIndex = getEndIndex();
-    pendingEntries.forEach(entry -> next.addEntry(entry.data()));
+    latestCode = next.getCode();
+    pendingEntries.forEach(entry -> next.addEntry(CodedEntry.wrap(entry.data())));
     onProgress();
   }
 
