@@ -21,11 +21,11 @@ import org.jspecify.annotations.Nullable;
  * <pre>update = (length, records)*, 0</pre>
  */
 final class AppendedEntries {
-  private static final int MAX_ITEM_BYTES = 0xFF;
+  private static final int MAX_ITEM_BYTES = 0x7F;
   private static final int MIN_BLOCK_BYTES = 48;
 
   /** A search decodes up to one block. */
-  private static final int MAX_BLOCK_BYTES = 768;
+  private static final int MAX_BLOCK_BYTES = 384;
 
   private static final int BLOCK_GROWTH_FACTOR = 4;
   private static final int MAX_HEADER_BYTES = 3;

@@ -68,6 +68,20 @@ final class BlockCursor {
     return position;
   }
 
+  /** Returns a number that is equal for records with the same two lengths. */
+  int getLengths() {
+    return idLength << Byte.SIZE | valueLength;
+  }
+
+  byte[] getRecords() {
+    return records;
+  }
+
+  /** Returns the offset of the id, which the value follows. */
+  int getIdOffset() {
+    return offset - valueLength - idLength;
+  }
+
   /** Returns the size of the records that follow this one. */
   int getRemainingBytes() {
     return end - offset;

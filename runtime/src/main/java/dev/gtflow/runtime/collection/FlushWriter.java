@@ -8,9 +8,16 @@ import org.jspecify.annotations.Nullable;
  * StoredEntries.Writer} demands.
  */
 final class FlushWriter {
+  private static final int NO_LENGTHS = -1;
+
   private final StoredEntries.Writer writer;
   private final long[] ranges;
   private int nextRangeIndex;
+
+  /** Those of the last write, if that was an appended entry. */
+  private int lastLengths = NO_LENGTHS;
+
+  private long lastPosition;
 
   /** It is at the next appended entry, or null after the last. */
   private AppendedEntries.@Nullable UnflushedScan scan;
@@ -36,6 +43,7 @@ final class FlushWriter {
     }
     writeRanges(position);
     writer.writeEntry(subkey, value);
+    lastLengths = NO_LENGTHS;
   }
 
   void finish() {
@@ -53,7 +61,13 @@ final class FlushWriter {
 
   private void writeAppendedEntry(BlockCursor cursor) {
     writeRanges(cursor.getPosition());
-    writer.writeEntry(cursor.getSubkey(), cursor.getValue());
+    if (cursor.getLengths() != lastLengths
+        || !writer.tryWriteSimilarEntry(
+            lastPosition, cursor.getPosition(), cursor.getRecords(), cursor.getIdOffset())) {
+      writer.writeEntry(cursor.getSubkey(), cursor.getValue());
+    }
+    lastLengths = cursor.getLengths();
+    lastPosition = cursor.getPosition();
   }
 
   /** Writes the ranges that start at or below {@code position}. */
@@ -62,6 +76,7 @@ final class FlushWriter {
         nextRangeIndex < ranges.length && ranges[nextRangeIndex] <= position;
         nextRangeIndex += 2) {
       writer.deleteRange(ranges[nextRangeIndex], ranges[nextRangeIndex + 1]);
+      lastLengths = NO_LENGTHS;
     }
   }
 }

@@ -18,6 +18,15 @@ public interface StoredEntries {
 
     /** Sets an entry, or deletes it if {@code value} is null. */
     void writeEntry(Text subkey, @Nullable Text value);
+
+    /**
+     * May set an entry whose lengths are those of the last write, which has set one at {@code
+     * previousPosition}. Its id and its value are at {@code offset}.
+     */
+    default boolean tryWriteSimilarEntry(
+        long previousPosition, long position, byte[] source, int offset) {
+      return false;
+    }
   }
 
   @Nullable Text findValue(Text subkey);

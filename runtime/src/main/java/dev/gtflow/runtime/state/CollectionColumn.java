@@ -42,6 +42,7 @@ final class CollectionColumn extends UpdatedColumn {
   private final SlotSet readSlots = new SlotSet();
 
   private int nextEvictedSlot;
+  private long unflushedEntryBytes;
   private boolean hasFilters;
 
   /** The stored entries of the selected key. */
@@ -259,6 +260,7 @@ final class CollectionColumn extends UpdatedColumn {
     }
     cell.flushEntries(writer);
     cachingSlots.set(slot);
+    unflushedEntryBytes = 0;
     finishUpdate(slot, cell, previousBytes);
   }
 
@@ -286,6 +288,11 @@ final class CollectionColumn extends UpdatedColumn {
         store.account.addBytes(cell.getHeapBytes() - previousBytes);
       }
     }
+  }
+
+  @Override
+  long getUnflushedEntryBytes() {
+    return unflushedEntryBytes;
   }
 
   /** Prefetches only if a good share of the previous batch has changed this column. */
@@ -381,7 +388,9 @@ final class CollectionColumn extends UpdatedColumn {
   }
 
   private void finishChange(LargeCollection cell, long previousBytes) {
-    store.account.addBytes(cell.getHeapBytes() - previousBytes);
+    long addedBytes = cell.getHeapBytes() - previousBytes;
+    store.account.addBytes(addedBytes);
+    unflushedEntryBytes += cell.usesRuns() ? addedBytes : 0;
     changeCount++;
     if (store.getReader().isReading()) {
       activate();

@@ -19,6 +19,9 @@ final class KeyEvictor {
   /** A store below this fraction of the limit would free too little by a flush. */
   private static final int MIN_FLUSH_DIVISOR = 256;
 
+  /** Changed entries of this fraction of the limit are flushed before any head is evicted. */
+  private static final int ENTRY_FLUSH_DIVISOR = 12;
+
   private static final int MIN_SHRINKING_SLOT_COUNT = 64;
 
   private final KeyedStore store;
@@ -87,6 +90,12 @@ final class KeyEvictor {
       // A byte of a head saves far more reads than a byte of a large collection.
       for (int sweep = 0; sweep < sweepCount; sweep++) {
         columns.cellColumns.forEach(column -> column.evictEntries(targetBytes));
+      }
+      if (sweepCount == 1
+          && store.getUsedBytes() > targetBytes + limitBytes / SLACK_DIVISOR
+          && columns.cellColumns.stream().mapToLong(UpdatedColumn::getUnflushedEntryBytes).sum()
+              > limitBytes / ENTRY_FLUSH_DIVISOR) {
+        return false;
       }
       for (int sweep = 0; sweep < sweepCount; sweep++) {
         evictKeys(targetBytes);

@@ -74,6 +74,13 @@ record StoredKeys(RunStore runs, ColumnIds ids) {
   static StoredEntries.Writer createWriter(RunWriter writer, int columnId) {
     return new StoredEntries.Writer() {
       @Override
+      public boolean tryWriteSimilarEntry(
+          long previousPosition, long position, byte[] source, int offset) {
+        return writer.tryPutSimilar(
+            columnId, previousPosition ^ Long.MIN_VALUE, position ^ Long.MIN_VALUE, source, offset);
+      }
+
+      @Override
       public void filterSubkeys() {
         writer.getFilteredColumns().set(columnId);
       }

@@ -50,6 +50,11 @@ abstract class UpdatedColumn implements Column {
   /** Frees copies of what runs hold, while the store uses more than {@code targetBytes}. */
   void evictEntries(long targetBytes) {}
 
+  /** Returns about how much more {@link #evictEntries} could free after a flush. */
+  long getUnflushedEntryBytes() {
+    return 0;
+  }
+
   /** Frees the memory of the slots from {@code slotLimit} on, which are all free. */
   void trimSlots(int slotLimit) {}
 

@@ -107,6 +107,27 @@ final class PageEncoder {
     position.copyFrom(last);
   }
 
+  /** Returns whether {@link #addSimilarRecord} may follow the last record. */
+  boolean acceptsSimilarRecord() {
+    return (attributes & (KIND_MASK | PageLayout.COVERS | EXPIRES)) == 0
+        && position.length - Position.COLUMN_BYTES < SUFFIX_MASK;
+  }
+
+  /**
+   * See {@link RunWriter#tryPutSimilar}. It loads nothing that it has just stored, which is slow.
+   */
+  void addSimilarRecord(long previousPrefix, long prefix, byte[] source, int offset) {
+    int restLength = position.length - Position.COLUMN_BYTES - Long.BYTES;
+    int sharedLength = Long.numberOfLeadingZeros(prefix ^ previousPrefix) / Byte.SIZE;
+    ensureCapacity(position.length + valueLength);
+    buffer[size++] = (byte) (Long.BYTES - sharedLength + restLength);
+    PageLayout.LONG.set(buffer, size, Long.reverseBytes(prefix << (Byte.SIZE * sharedLength)));
+    size += Long.BYTES - sharedLength;
+    Position.copyPadded(source, offset, buffer, size, restLength + valueLength);
+    size += restLength + valueLength;
+    position.replaceSubkey(prefix, source, offset);
+  }
+
   /** Returns the page's content, which is valid until the next key starts. */
   Bytes finishPage(boolean isKeyContinued) {
     endKey();

@@ -102,6 +102,13 @@ public final class Position {
     copyPadded(subkey, offset, bytes, COLUMN_BYTES, subkeyLength);
   }
 
+  /** Keeps the length. The bytes after the first eight are at {@code offset}. */
+  void replaceSubkey(long prefix, byte[] source, int offset) {
+    PageLayout.LONG.set(bytes, COLUMN_BYTES, Long.reverseBytes(prefix));
+    copyPadded(
+        source, offset, bytes, COLUMN_BYTES + Long.BYTES, length - COLUMN_BYTES - Long.BYTES);
+  }
+
   void moveToKeyStart() {
     length = COLUMN_BYTES;
     bytes[0] = 0;

@@ -131,6 +131,23 @@ public final class RunEncoder {
     }
   }
 
+  /** See {@link RunWriter#tryPutSimilar}. */
+  boolean tryAddSimilarPut(
+      int columnId, long previousPrefix, long prefix, byte[] source, int offset) {
+    int start = page.getSize();
+    if (start >= MAX_PAGE_FACTOR * pageBytes
+        || !page.acceptsSimilarRecord()
+        || filteredColumns.get(columnId)) {
+      return false;
+    }
+    page.addSimilarRecord(previousPrefix, prefix, source, offset);
+    subkeyBounds.addSimilarRecord(prefix);
+    ColumnSummary.Builder column = getColumn(columnId);
+    column.putCount++;
+    column.byteCount += page.getSize() - start;
+    return true;
+  }
+
   public void addDeletion(Position position, boolean covers) {
     if (!isCovering || !covers) {
       ColumnSummary.Builder column = addTombstone(position, RecordKind.DELETE, covers);

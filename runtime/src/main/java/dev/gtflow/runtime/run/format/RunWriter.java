@@ -106,6 +106,25 @@ public final class RunWriter {
     encoder.addPut(lastPosition, startWrite(), schema, expiry, value, valueOffset, valueLength);
   }
 
+  /**
+   * Is faster than {@link #put}, which must follow if it returns false. The last write must be a
+   * put of the same column and lengths, with a subkey of at least eight bytes.
+   *
+   * @param previousPrefix the first eight bytes of that subkey, as a big-endian number
+   * @param prefix those of this subkey, which must be higher
+   * @param source has the rest of the subkey at {@code offset}, and then the value
+   */
+  public boolean tryPutSimilar(
+      int column, long previousPrefix, long prefix, byte[] source, int offset) {
+    if (rangeState != RangeState.NONE
+        || Long.compareUnsigned(prefix, previousPrefix) <= 0
+        || !encoder.tryAddSimilarPut(column, previousPrefix, prefix, source, offset)) {
+      return false;
+    }
+    lastPosition.replaceSubkey(prefix, source, offset);
+    return true;
+  }
+
   public void delete(int column, Bytes subkey) {
     moveTo(column, subkey.array(), subkey.offset(), subkey.length());
     encoder.addDeletion(lastPosition, startWrite());

@@ -103,6 +103,11 @@ final class SubkeyBounds {
     }
   }
 
+  /** Follows a put of the same column that covers nothing, and is like it. */
+  void addSimilarRecord(long prefix) {
+    high = prefix;
+  }
+
   /** Returns the page's summaries, which are valid until the next record. */
   Bytes finishPage() {
     endKey();

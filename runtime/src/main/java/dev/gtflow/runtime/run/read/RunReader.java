@@ -9,6 +9,7 @@ import dev.gtflow.runtime.run.format.Position;
 import dev.gtflow.runtime.run.format.RecordKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** A store's reads. They block its loop, so the references cannot change during one. */
 public final class RunReader {
@@ -34,6 +35,10 @@ public final class RunReader {
   private final int blockBytes;
   private final PageDecoder decoder = new PageDecoder();
   private List<RunReference> references = List.of();
+
+  /** The references' ranges, as starts and ends. Most are those of other hashes of the base. */
+  private long[] hashBounds = new long[0];
+
   private long version;
   private long lookupCount;
 
@@ -63,6 +68,11 @@ public final class RunReader {
     List<Run> removed = new ArrayList<>(RunReference.listRuns(references));
     removed.removeAll(RunReference.listRuns(next));
     references = List.copyOf(next);
+    hashBounds =
+        next.stream()
+            .map(RunReference::range)
+            .flatMapToLong(range -> LongStream.of(range.start(), range.end()))
+            .toArray();
     version++;
     if (!removed.isEmpty()) {
       removed.forEach(Run::release);
@@ -139,15 +149,14 @@ public final class RunReader {
   }
 
   private boolean tryResolve(Lookup lookup) {
-    int hash = (int) lookup.address.hash();
+    long hash = lookup.address.hash();
 
     boolean isBlocked = false;
     for (int i = lookup.referenceIndex; i < references.size(); i++) {
-      RunReference reference = references.get(i);
-      Probe probe =
-          reference.range().containsHash(hash)
-              ? probeRun(reference.run(), lookup, isBlocked)
-              : Probe.UNMENTIONED;
+      if (hash < hashBounds[2 * i] || hash >= hashBounds[2 * i + 1]) {
+        continue;
+      }
+      Probe probe = probeRun(references.get(i).run(), lookup, isBlocked);
       if (probe == Probe.DECIDED) {
         return true;
       }
