@@ -124,3 +124,24 @@ The limit is a p99 of about 0.4 s, and the runs are at 3 to 4 times that. Machin
 ## More spare members, and reads under a lease
 
 The questions: in which hop does a commit wait; what does a quorum of 208 instead of 240 members gain; and what does halving the tick trade?
+The last was dropped for a run of the multicast, which was ready by then. Both runs shared one set of machines, and were exact. Steady figures are from seconds 50 to 100.
+
+| | 962c4803: [spares](stripe-spares.md) and the [lease](read-lease.md) | f6ebdae8: also multicast shards |
+|---|---|---|
+| Longest latency after the cold start, s | 12.4 | 8.1 |
+| `billing` p99; longest latency, s | 1.05; 2.7 | 1.0; 1.9 |
+| Mean wait for half of the members; for the quorum, ms | 102; 137 | 92; 125 |
+| Median machine, % of its core: the main loop; the node process | 10.8; 18 | 9.0; 15 |
+| Journal syncs a second | 50 | 26 |
+| Median relay: idle, %; MB and socket writes a second | 21; 8.4; 1,580 | 29; 8.8; 1,620 |
+| Longest latency, s: one killed; 45% silent; their return; 10% killed | 1.7; 9.6; 4.4; 4.2 | 2.0; 10.4; 4.3; 5.5 |
+
+- **The relays' machines were the bottleneck,** which no earlier table showed, since it gave only the median machine. Their main loops took 20% of the core, and the tunnels most of the rest.
+- **Wall clocks differed by 18 ms** (root mean square), which spread every tick.
+- **`segments` had a median of 480 ms,** where the linger, the phase and one commit add up to 360. See [late batches](late-batches.md).
+- **The longest stall of the mass failure** was one task that was restored on a relay, in 5.2 s against a median of 2.3. All latencies above 3 s after the return were planned moves.
+- Two more runs lost their tables, because they were too large to copy and I released the machines before I checked. Their `billing` p99 over seconds 40 to 84 was 1.4 s with the earlier quorum of 240, and 1.3 s with fewer passes of the relays.
+
+## Two relays for each cell
+
+The questions: does a quorum get faster with two or four relays for a cell's shards; do batches really miss their tick; what do the spare members gain by themselves; and what is a node's CPU time once its code is compiled?
