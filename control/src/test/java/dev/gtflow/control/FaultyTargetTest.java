@@ -87,7 +87,9 @@ class FaultyTargetTest {
   void largeClusterFindsBrokenLinksThatNoTaskUses() {
     TestCluster large = TestCluster.startCluster(1, 64, 0);
     large.createJob("job", 64);
-    List<TestNode> followers = large.listFollowers();
+    // The relays have no task.
+    List<TestNode> followers =
+        large.listFollowers().stream().filter(node -> !isIdle(node)).toList();
     TestNode faulty = followers.get(0);
 
     large
