@@ -114,7 +114,7 @@ check_mutation ordered_map_clear_omits_last_position OrderedMap \
 check_mutation update_after_flush_is_partial SectionWriter \
   '!loggedSlots.contains(slot) &&' 'false &&'
 check_mutation flush_omits_deleted_keys KeyFlusher \
-  'StoredKeys.writeEntry(writer, ColumnIds.HEAD, NO_SUBKEY, null);' ''
+  'StoredKeys.writeEntry(writer, ColumnIds.HEAD, StoredKeys.NO_SCHEMA, NO_SUBKEY, null);' ''
 check_mutation flush_omits_range_deletions StoredKeys \
   'writer.deleteRange(columnId,' 'if (false) writer.deleteRange(columnId,'
 check_mutation dirty_keys_are_evicted KeyCache \
@@ -125,8 +125,12 @@ check_mutation restore_omits_timer_index TimerIndex \
   'hasEntries ? Long.MIN_VALUE : NONE' 'NONE'
 check_mutation deduplication_forgets_early HorizonDeduplicator \
   'removeBefore(newMinMillis)' 'removeBefore(newMinMillis + 1)'
-check_mutation migration_keeps_row_order StateMigration \
-  '.mapToObj(newIndexes::indexOf)' '.boxed()'
+check_mutation migration_keeps_row_order SchemaResolver \
+  '.map(newIndexes::indexOf)' ''
+check_mutation load_omits_conversion Conversions \
+  'schemaNumber == steps.size()' 'true'
+check_mutation migration_omits_tail InPlaceMigration \
+  'source.getLog().flushKeys();' ''
 check_mutation migration_omits_timers StateMigration \
   '.flatMap(stage -> stage.findState(' '.filter(stage -> state.kind() != StateSpec.Kind.TIMER).flatMap(stage -> stage.findState('
 

@@ -14,6 +14,8 @@ import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.graph.StateSpec;
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.runtime.state.InPlaceMigration;
+import dev.gtflow.runtime.state.InPlaceMigration.Mapping;
 import dev.gtflow.runtime.state.InternalColumns;
 import dev.gtflow.runtime.state.KeyScan;
 import dev.gtflow.runtime.state.KeyedStore;
@@ -23,7 +25,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -53,6 +54,51 @@ public final class StateMigration {
 
   private static final int KEYS_PER_SECTION = 16_384;
 
+  /** A migration in place passes so many keys, and entries of each state, to the new codecs. */
+  private static final int SAMPLED_KEY_COUNT = 4096;
+
+  private static final int SAMPLED_ENTRY_COUNT = 16;
+
+  /** Ends the scan of a state's entries. */
+  private static final class EndOfSample extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    EndOfSample() {
+      super(null, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+    }
+  }
+
+  /** One state of the old task, its successor, and the conversion of its entries. */
+  private record Copier(
+      StateAccessor from, StateAccessor to, UnaryOperator<List<Object>> converter) {
+    /** Copies the state of the selected key. */
+    void copyEntries(Runnable afterEntry) {
+      from.scanner()
+          .accept(
+              entry -> {
+                to.adder().accept(converter.apply(entry));
+                afterEntry.run();
+              });
+    }
+
+    /** Throws if the new codecs refuse one of the selected key's first entries. */
+    void checkEntries() {
+      int[] remainingCount = {SAMPLED_ENTRY_COUNT};
+      try {
+        from.scanner()
+            .accept(
+                entry -> {
+                  List<Object> unused = converter.apply(entry);
+                  if (--remainingCount[0] == 0) {
+                    throw new EndOfSample();
+                  }
+                });
+      } catch (EndOfSample expected) {
+        // A scanner has no other way to stop.
+      }
+    }
+  }
+
   /** The states of built-in operators that a graph stored at format level 1 does not list. */
   private static final List<StateSpec> UNLISTED_STATES =
       List.of(
@@ -76,8 +122,8 @@ public final class StateMigration {
   private final MigrationRules rules;
   private final SharedEntryMigration sharedEntries;
 
-  /** Each copies one state of the selected key, and runs its argument after every entry. */
-  private final List<Consumer<Runnable>> copiers = new ArrayList<>();
+  private final List<Copier> copiers = new ArrayList<>();
+  private final List<Mapping> mappings = new ArrayList<>();
 
   private long convertedKeyCount;
 
@@ -120,7 +166,36 @@ public final class StateMigration {
   /** Copies every key. Only a snapshot of the target, which must follow, holds the copies. */
   public CompletableFuture<Void> convertState() {
     source.getLog().finishReplay();
+    return copyKeys(new KeyScan(source));
+  }
+
+  /**
+   * Like {@link #convertState}, but shares large runs where that is possible. The conditions of
+   * {@code StateLog.finishSharedImport} apply.
+   */
+  public CompletableFuture<Void> convertSharedState() {
+    source.getLog().finishReplay();
+    InPlaceMigration inPlace = new InPlaceMigration(source, target, rules, mappings);
+    if (!inPlace.isApplicable()) {
+      return copyKeys(new KeyScan(source));
+    }
+    checkSample();
+    return inPlace
+        .tryShareRuns()
+        .map(shared -> shared.thenCompose(ignored -> copyKeys(KeyScan.ofReplicatedKeys(source))))
+        .orElseGet(() -> copyKeys(new KeyScan(source)));
+  }
+
+  /** A constructor of the new code may refuse a value, above all one with a default. */
+  private void checkSample() {
     KeyScan scan = new KeyScan(source);
+    for (int count = 0; count < SAMPLED_KEY_COUNT && scan.trySelectNextKey(); count++) {
+      copiers.forEach(Copier::checkEntries);
+    }
+    scan.close();
+  }
+
+  private CompletableFuture<Void> copyKeys(KeyScan scan) {
     return target
         .getLog()
         .runSteps(() -> tryConvertKey(scan))
@@ -152,7 +227,7 @@ public final class StateMigration {
             target.selectKey(key, 0, key.length);
           }
         };
-    copiers.forEach(copier -> copier.accept(limitChanges));
+    copiers.forEach(copier -> copier.copyEntries(limitChanges));
     if (++convertedKeyCount % KEYS_PER_SECTION == 0) {
       discardChanges();
     }
@@ -176,6 +251,9 @@ public final class StateMigration {
       source.createTimers(name.apply(oldStage));
       newStage.ifPresent(
           stage -> addCopier(name.apply(oldStage), name.apply(stage), entry -> entry));
+      StateSpec timer = new StateSpec(name.apply(oldStage), StateSpec.Kind.TIMER, List.of());
+      mappings.add(
+          new Mapping(timer, newStage.map(stage -> renameState(timer, name.apply(stage)))));
     }
     List<StateSpec> states = new ArrayList<>(oldStage.states());
     // A release may have added states to a built-in operator since the old graph was stored.
@@ -185,19 +263,23 @@ public final class StateMigration {
         .forEach(states::add);
     for (StateSpec unlisted : UNLISTED_STATES) {
       if (states.stream().noneMatch(state -> state.name().equals(unlisted.name()))) {
-        declareState(StateNames.ofState(oldStage, unlisted.name()), unlisted);
+        String oldName = StateNames.ofState(oldStage, unlisted.name());
+        declareState(oldName, unlisted);
+        mappings.add(new Mapping(renameState(unlisted, oldName), Optional.empty()));
       }
     }
     for (StateSpec state : states) {
       String oldName = StateNames.ofState(oldStage, state.name());
       declareState(oldName, state);
-      newStage
-          .flatMap(stage -> stage.findState(rules.mapStateName(oldStage.name(), state.name())))
-          .ifPresent(
-              newState -> {
-                String newName = StateNames.ofState(newStage.orElseThrow(), newState.name());
-                addCopier(oldName, newName, createConverter(state, newState, newName));
-              });
+      Optional<StateSpec> newState =
+          newStage
+              .flatMap(stage -> stage.findState(rules.mapStateName(oldStage.name(), state.name())))
+              .map(
+                  found ->
+                      renameState(found, StateNames.ofState(newStage.orElseThrow(), found.name())));
+      newState.ifPresent(
+          to -> addCopier(oldName, to.name(), createConverter(state, to, to.name())));
+      mappings.add(new Mapping(renameState(state, oldName), newState));
     }
     newStage.ifPresent(
         stage -> {
@@ -209,44 +291,51 @@ public final class StateMigration {
         });
   }
 
-  /**
-   * An internal value has a fixed schema. An internal list holds elements of the declared list
-   * whose name its own extends.
-   */
   private void addInternalCopier(Stage oldStage, Stage newStage, String newName, StateAccessor to) {
     if (!newName.startsWith(StateNames.ofState(newStage, ""))
         && !newName.startsWith(StateNames.ofTimers(newStage))) {
       return;
     }
     String oldName = oldStage.name() + newName.substring(newStage.name().length());
-    if (InternalColumns.isTable(newName)) {
-      List<Schema> newSchemas = to.codecs().stream().map(Codec::getSchema).toList();
-      Schema oldVersion = oldStage.inputs().get(1).requiredType().element();
-      addCopier(
-          source.getInternalColumns().createColumn(oldName, new RawCodec(oldVersion)),
-          to,
-          createEntryConverter(
-              List.of(newSchemas.get(0), newSchemas.get(1), oldVersion),
-              newSchemas,
-              newName,
-              to.codecs()));
-      return;
+    List<Schema> newSchemas = to.codecs().stream().map(Codec::getSchema).toList();
+    int valueIndex = newSchemas.size() - 1;
+    Optional<Schema> oldValue = findInternalSchema(oldStage, oldName, newSchemas.get(valueIndex));
+    if (oldValue.isPresent()) {
+      List<Schema> oldSchemas = new ArrayList<>(newSchemas);
+      oldSchemas.set(valueIndex, oldValue.get());
+      copiers.add(
+          new Copier(
+              source.getInternalColumns().createColumn(oldName, new RawCodec(oldValue.get())),
+              to,
+              createEntryConverter(oldSchemas, newSchemas, newName, to.codecs())));
+      StateSpec.Kind kind = InternalColumns.getKind(newName);
+      mappings.add(
+          new Mapping(
+              new StateSpec(oldName, kind, oldSchemas),
+              Optional.of(new StateSpec(newName, kind, newSchemas))));
     }
-    Schema newSchema = to.codecs().get(0).getSchema();
-    Optional<Schema> oldSchema =
-        InternalColumns.isList(newName)
-            ? oldStage.states().stream()
-                .filter(state -> state.kind() == StateSpec.Kind.LIST)
-                .filter(state -> oldName.startsWith(StateNames.ofState(oldStage, state.name())))
-                .max(Comparator.comparingInt(state -> state.name().length()))
-                .map(state -> state.schemas().get(0))
-            : Optional.of(newSchema);
-    oldSchema.ifPresent(
-        schema ->
-            addCopier(
-                source.getInternalColumns().createColumn(oldName, new RawCodec(schema)),
-                to,
-                createEntryConverter(List.of(schema), List.of(newSchema), newName, to.codecs())));
+  }
+
+  /**
+   * An internal value has a fixed schema. An internal list holds elements of the declared list
+   * whose name its own extends, and a table the records of its stage's second input.
+   */
+  private static Optional<Schema> findInternalSchema(Stage stage, String name, Schema newSchema) {
+    return switch (InternalColumns.getKind(name)) {
+      case LIST ->
+          stage.states().stream()
+              .filter(state -> state.kind() == StateSpec.Kind.LIST)
+              .filter(state -> name.startsWith(StateNames.ofState(stage, state.name())))
+              .max(Comparator.comparingInt(state -> state.name().length()))
+              .map(state -> state.schemas().get(0));
+      case ORDERED_MAP ->
+          stage.inputs().stream().skip(1).findFirst().map(input -> input.requiredType().element());
+      default -> Optional.of(newSchema);
+    };
+  }
+
+  private static StateSpec renameState(StateSpec state, String name) {
+    return new StateSpec(name, state.kind(), state.schemas());
   }
 
   private void declareState(String name, StateSpec state) {
@@ -264,19 +353,7 @@ public final class StateMigration {
   }
 
   private void addCopier(String oldName, String newName, UnaryOperator<List<Object>> converter) {
-    addCopier(source.getAccessor(oldName), target.getAccessor(newName), converter);
-  }
-
-  private void addCopier(
-      StateAccessor from, StateAccessor to, UnaryOperator<List<Object>> converter) {
-    copiers.add(
-        afterEntry ->
-            from.scanner()
-                .accept(
-                    entry -> {
-                      to.adder().accept(converter.apply(entry));
-                      afterEntry.run();
-                    }));
+    copiers.add(new Copier(source.getAccessor(oldName), target.getAccessor(newName), converter));
   }
 
   private UnaryOperator<List<Object>> createConverter(
@@ -285,16 +362,12 @@ public final class StateMigration {
       return entry -> entry;
     }
     if (from.kind() == StateSpec.Kind.ROW) {
-      List<Integer> newIndexes =
-          new SchemaResolver(rules).mapMembers(from.schemas().get(0), to.schemas().get(0));
-      List<Integer> oldIndexes =
-          IntStream.range(0, to.schemas().get(0).constants().size())
-              .mapToObj(newIndexes::indexOf)
-              .toList();
+      int[] oldIndexes =
+          new SchemaResolver(rules).mapRowFields(from.schemas().get(0), to.schemas().get(0));
       return entry ->
           List.of(
-              oldIndexes.stream()
-                  .map(index -> index < 0 ? 0L : ((List<?>) entry.get(0)).get(index))
+              IntStream.of(oldIndexes)
+                  .mapToObj(index -> index < 0 ? 0L : ((List<?>) entry.get(0)).get(index))
                   .toList());
     }
     return createEntryConverter(

@@ -12,6 +12,7 @@ import dev.gtflow.api.codec.Text;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -251,7 +252,7 @@ public final class LargeCollection extends CollectionBounds {
   }
 
   /** Applies an update. Bounds only widen, since the flush that narrowed them may be lost. */
-  public void readUpdate(Decoder decoder) {
+  public void readUpdate(Decoder decoder, UnaryOperator<Text> valueConverter) {
     long[] ranges = PositionRanges.readRanges(decoder);
     for (int index = 0; index < ranges.length; index += 2) {
       applyRangeDeletion(ranges[index], ranges[index + 1], null);
@@ -270,7 +271,10 @@ public final class LargeCollection extends CollectionBounds {
     size = decoder.readUnsigned();
     headIndex = decoder.readUnsigned();
     if ((flags & HAS_APPENDED_ENTRIES) != 0) {
-      AppendedEntries.readUpdate(decoder, this::replayAppendedEntry);
+      AppendedEntries.readUpdate(
+          decoder,
+          (entryFlags, subkey, position, value) ->
+              replayAppendedEntry(entryFlags, subkey, position, valueConverter.apply(value)));
       if (appended != null) {
         appended.markLogged();
       }
@@ -282,7 +286,11 @@ public final class LargeCollection extends CollectionBounds {
         moveAppendedEntries();
       }
       if (tag > 1 || mayBeStored(position)) {
-        putEntry(UNFLUSHED, subkey, position, tag > 1 ? decoder.readRaw((int) tag - 2) : null);
+        putEntry(
+            UNFLUSHED,
+            subkey,
+            position,
+            tag > 1 ? valueConverter.apply(decoder.readRaw((int) tag - 2)) : null);
       } else {
         pages.dropEntry(subkey, position);
       }

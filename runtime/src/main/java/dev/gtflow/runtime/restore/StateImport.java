@@ -131,7 +131,7 @@ public final class StateImport {
             imported.thenCompose(
                 previous ->
                     rules.isPresent()
-                        ? migratePartition(source, oldRange, oldChain, rules.get())
+                        ? migratePartition(source, oldRange, oldChain, rules.get(), mayShareRuns)
                         : importPartition(source, oldRange, mayShareRuns));
       }
     }
@@ -212,7 +212,11 @@ public final class StateImport {
 
   /** The channels and the backlog have drained, so only keyed state is left. */
   private CompletableFuture<Void> migratePartition(
-      TaskId source, HashRange oldRange, ChainPlan oldChain, MigrationRules rules) {
+      TaskId source,
+      HashRange oldRange,
+      ChainPlan oldChain,
+      MigrationRules rules,
+      boolean mayShareRuns) {
     KeyedStore oldStore = storeFactory.get();
     StateMigration migration = new StateMigration(oldChain, oldStore, newChain, store, rules);
     SectionConsumer keyedState = createImporter(oldStore, source, oldRange);
@@ -229,7 +233,8 @@ public final class StateImport {
                     "task %s has a backlog of %d records, which a migration cannot convert"
                         .formatted(source, waitingCount));
               }
-              return migration.convertState().thenRun(oldStore::close);
+              return (mayShareRuns ? migration.convertSharedState() : migration.convertState())
+                  .thenRun(oldStore::close);
             });
   }
 

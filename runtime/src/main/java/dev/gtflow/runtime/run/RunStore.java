@@ -23,6 +23,7 @@ import dev.gtflow.runtime.run.read.Run;
 import dev.gtflow.runtime.run.read.RunReader;
 import dev.gtflow.runtime.run.read.RunReference;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,6 +110,23 @@ public final class RunStore {
     inheritedIndexes = maintenance.getInventory().listInheritedIndexes();
     hasNewManifest = true;
     maintenance.startDueWork();
+  }
+
+  /**
+   * Follows {@link #inheritRuns}, and adds the flushes that the parent's manifest lacks as this
+   * store's own. Returns the number of the last flush.
+   */
+  public long inheritFlushes(RunStore parent, HashRange hashes) {
+    List<RunReference> references = parent.reader.getReferences();
+    for (int index = references.size() - 1; index >= 0; index--) {
+      Run run = references.get(index).run();
+      if (parent.maintenance.isPendingFlush(run)) {
+        Run copy = new Run(run.getDescriptor(), run.getContent());
+        maintenance.addFlush(new RunReference(copy, hashes), ++flushNumber, new BitSet());
+      }
+    }
+    updateBacklog();
+    return flushNumber;
   }
 
   /** Starts to store flushes and to merge runs. The task must have recovered its checkpoint log. */

@@ -54,7 +54,7 @@ final class CacheWarmer {
         cursor = null;
         break;
       } else if (entries.getColumn() == ColumnIds.HEAD) {
-        cache.loadScannedKey(entries.getKey(), entries.getValue());
+        cache.loadScannedKey(entries);
       }
       entries.skipKey();
     }

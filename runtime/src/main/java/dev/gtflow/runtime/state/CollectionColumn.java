@@ -12,10 +12,11 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link LargeCollection} for each key that has one. Methods without a slot use the selected. */
-final class CollectionColumn extends UpdatedColumn {
+final class CollectionColumn extends UpdatedColumn implements ConvertibleColumn {
   /** Appended to the name of a map or list state, it names the column of its large collections. */
   static final String NAME_SUFFIX = "#large";
 
@@ -345,10 +346,15 @@ final class CollectionColumn extends UpdatedColumn {
 
   @Override
   public void readUpdate(int slot, Decoder decoder) {
+    readConvertedUpdate(slot, decoder, UnaryOperator.identity());
+  }
+
+  @Override
+  public void readConvertedUpdate(int slot, Decoder decoder, UnaryOperator<Text> converter) {
     LargeCollection cell = getOrCreateCell(slot);
     long previousBytes = cell.getHeapBytes();
     addToTotal(slot, -1);
-    cell.readUpdate(decoder);
+    cell.readUpdate(decoder, converter);
     addToTotal(slot, 1);
     finishUpdate(slot, cell, previousBytes);
   }

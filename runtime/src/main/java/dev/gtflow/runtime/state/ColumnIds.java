@@ -56,9 +56,17 @@ final class ColumnIds {
   static List<String> retireNames(List<String> names, Predicate<String> isRemoved) {
     List<String> result = new ArrayList<>();
     for (String name : names) {
-      boolean isRenamed = !name.startsWith(REMOVED_PREFIX) && isRemoved.test(name);
-      result.add(isRenamed ? REMOVED_PREFIX + result.size() + "/" + name : name);
+      result.add(!isRetired(name) && isRemoved.test(name) ? retireName(result.size(), name) : name);
     }
     return result;
+  }
+
+  /** {@code index} makes the result unique among the names. */
+  static String retireName(int index, String name) {
+    return REMOVED_PREFIX + index + "/" + name;
+  }
+
+  static boolean isRetired(String name) {
+    return name.startsWith(REMOVED_PREFIX);
   }
 }

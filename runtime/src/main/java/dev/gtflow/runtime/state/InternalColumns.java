@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.internal.graph.StateSpec;
 import dev.gtflow.api.internal.operator.VersionTable;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.ValueState;
@@ -112,11 +113,19 @@ public final class InternalColumns {
     return accessorsByName;
   }
 
-  public static boolean isList(String columnName) {
+  /** Returns the kind of declared state that a value, a list or a table is stored like. */
+  public static StateSpec.Kind getKind(String columnName) {
+    if (isTable(columnName)) {
+      return StateSpec.Kind.ORDERED_MAP;
+    }
+    return isList(columnName) ? StateSpec.Kind.LIST : StateSpec.Kind.VALUE;
+  }
+
+  private static boolean isList(String columnName) {
     return columnName.endsWith(LIST_SUFFIX);
   }
 
-  public static boolean isTable(String columnName) {
+  private static boolean isTable(String columnName) {
     return columnName.endsWith(TABLE_SUFFIX);
   }
 

@@ -2,14 +2,13 @@ package dev.gtflow.runtime.state;
 
 import static dev.gtflow.runtime.state.StateSection.toText;
 
-import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.run.read.EntryCursor;
 import dev.gtflow.runtime.run.read.Lookup;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a store's {@link KeyTable} a cache of its runs. A key is loaded as a whole, apart from the
@@ -29,7 +28,7 @@ final class KeyCache {
 
   private final KeyedStore store;
   private final ColumnSet columns;
-  private final Decoder decoder = new Decoder();
+  private final HeadReader heads;
   private final BitSet dirtySlots = new BitSet();
 
   /** The slots whose key may have a head in the runs. */
@@ -62,6 +61,7 @@ final class KeyCache {
   KeyCache(KeyedStore store, ColumnSet columns, StoredKeys stored) {
     this.store = store;
     this.columns = columns;
+    heads = new HeadReader(store);
     this.stored = stored;
   }
 
@@ -72,6 +72,7 @@ final class KeyCache {
   /** Starts the blind replay of a tail, over runs that have gained all keys of its task. */
   void beginRestore(StoredKeys restored) {
     stored = restored;
+    restored.dropRetiredColumns();
     isComplete = restored.runs().isEmpty();
     timerIndexes.forEach(index -> index.restoreIndex(restored));
     store.hasState(SharedColumn.KEY.getArray());
@@ -133,11 +134,12 @@ final class KeyCache {
       return false;
     }
     getMeter().countMisses(1);
-    Bytes head = stored.findHead(key);
-    if (head != null) {
-      loadHead(slot, head);
+    Lookup lookup = stored.createHeadLookup(key);
+    stored.runs().lookUp(lookup);
+    if (lookup.isFound()) {
+      loadHead(slot, lookup);
     }
-    return head != null;
+    return lookup.isFound();
   }
 
   /** Returns whether this is the first use of a key that {@link #loadKeys} has not found. */
@@ -172,7 +174,7 @@ final class KeyCache {
     for (int index = 0; index < missingSlots.size(); index++) {
       int slot = missingSlots.get(index);
       if (!lookups.isEmpty() && lookups.get(index).isFound()) {
-        loadHead(slot, lookups.get(index).getValue());
+        loadHead(slot, lookups.get(index));
       } else {
         newSlots.add(slot);
         store.getWriter().markSelected(slot);
@@ -182,10 +184,10 @@ final class KeyCache {
   }
 
   /** Returns the slot of a scanned key, or its complement if this has loaded it. */
-  int loadScannedKey(Bytes key, Bytes head) {
-    int result = store.insertKey(toText(key));
+  int loadScannedKey(EntryCursor head) {
+    int result = store.insertKey(toText(head.getKey()));
     if (result < 0) {
-      readHead(~result, head);
+      readHead(~result, head.getValue(), head.getSchema());
     }
     return result;
   }
@@ -252,6 +254,17 @@ final class KeyCache {
     return false;
   }
 
+  /** Returns the keys that hold a count of the whole task. */
+  List<byte[]> listCountingKeys() {
+    List<byte[]> keys = new ArrayList<>();
+    for (UpdatedColumn column : columns.cellColumns) {
+      if (column instanceof CountColumn count) {
+        count.getSlots().forEach(slot -> keys.add(store.getTable().getKey(slot).toByteArray()));
+      }
+    }
+    return keys;
+  }
+
   void evictKey(int slot) {
     if (storedSlots.contains(slot)) {
       isComplete = false;
@@ -297,23 +310,13 @@ final class KeyCache {
     return store.hashBytes(key) & (FREED_KEY_FILTER_BITS - 1);
   }
 
-  private void loadHead(int slot, Bytes head) {
-    readHead(slot, head);
-    store.countChangedBytes(LOAD_OVERHEAD_BYTES + head.length());
+  private void loadHead(int slot, Lookup found) {
+    readHead(slot, found.getValue(), found.getSchema());
+    store.countChangedBytes(LOAD_OVERHEAD_BYTES + found.getValue().length());
   }
 
-  private void readHead(int slot, Bytes head) {
-    decoder.reset(head.array(), head.offset(), head.length());
-    while (decoder.getRemaining() > 0) {
-      int id = (int) decoder.readUnsigned();
-      int remainingBytes = decoder.getRemaining();
-      @Nullable Column column =
-          store.getReader().readStoredColumn(stored.ids().getName(id), slot, decoder);
-      getMeter().sampleHead(id, remainingBytes - decoder.getRemaining());
-      if (column != null) {
-        column.addToTotal(slot, -1);
-      }
-    }
+  private void readHead(int slot, Bytes head, int schemaNumber) {
+    heads.loadHead(stored, slot, head, schemaNumber);
     for (TimerIndex index : timerIndexes) {
       index.updateSlot(slot);
     }

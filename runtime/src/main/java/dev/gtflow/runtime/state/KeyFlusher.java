@@ -173,12 +173,16 @@ final class KeyFlusher {
       }
     }
     StoredKeys.writeEntry(
-        writer, ColumnIds.HEAD, NO_SUBKEY, Text.wrap(head.getArray(), 0, head.getLength()));
+        writer,
+        ColumnIds.HEAD,
+        stored.conversions().getSchemaNumber(),
+        NO_SUBKEY,
+        Text.wrap(head.getArray(), 0, head.getLength()));
     writeCollections(slot);
   }
 
   private void deleteKey(int slot) {
-    StoredKeys.writeEntry(writer, ColumnIds.HEAD, NO_SUBKEY, null);
+    StoredKeys.writeEntry(writer, ColumnIds.HEAD, StoredKeys.NO_SCHEMA, NO_SUBKEY, null);
     writeCollections(slot);
   }
 
@@ -186,7 +190,7 @@ final class KeyFlusher {
     for (int index : collectionIndexes) {
       CollectionColumn column = (CollectionColumn) columns.getColumn(index);
       if (column.needsOwnEntries(slot, maxInlineBytes)) {
-        column.flushEntries(slot, StoredKeys.createWriter(writer, columnIds[index]));
+        column.flushEntries(slot, stored.createWriter(writer, columnIds[index]));
       }
     }
   }

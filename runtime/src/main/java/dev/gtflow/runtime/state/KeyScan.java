@@ -1,7 +1,9 @@
 package dev.gtflow.runtime.state;
 
+import dev.gtflow.api.codec.Text;
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.runtime.run.read.EntryCursor;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,7 @@ public final class KeyScan {
   private final KeyedStore store;
   private final KeyCache cache;
   private final HashRange storedHashes;
+  private final Predicate<Text> isVisited;
   private final SlotSet visitedSlots = new SlotSet();
   private int nextSlot;
 
@@ -27,11 +30,12 @@ public final class KeyScan {
   private final boolean wasComplete;
 
   public KeyScan(KeyedStore store) {
-    this(store, store.cache.getStoredKeys().runs().getRange());
+    this(store, store.cache.getStoredKeys().runs().getRange(), key -> true);
   }
 
-  private KeyScan(KeyedStore store, HashRange storedHashes) {
+  private KeyScan(KeyedStore store, HashRange storedHashes, Predicate<Text> isVisited) {
     this.store = store;
+    this.isVisited = isVisited;
     this.storedHashes = storedHashes;
     cache = store.cache;
     startEvictionCount = cache.getEvictionCount();
@@ -39,15 +43,16 @@ public final class KeyScan {
     cache.scans.add(this);
   }
 
-  /** Visits the reserved keys and some others, and reads only the runs' first hash. */
-  static KeyScan ofReservedKeys(KeyedStore store) {
-    return new KeyScan(store, store.cache.getStoredKeys().getReservedHashes());
+  /** Visits the keys of which each task has a copy, and reads only the runs' first hash. */
+  public static KeyScan ofReplicatedKeys(KeyedStore store) {
+    return new KeyScan(
+        store, store.cache.getStoredKeys().getReservedHashes(), InternalColumns::isReplicatedKey);
   }
 
   /** Selects the next key only for reading, or returns false at the end. */
   public boolean trySelectNextKey() {
     while (cursor == null && nextSlot < store.getTable().getSlotLimit()) {
-      if (store.trySelectForReading(nextSlot++) && !store.isSelectedKeyEmpty()) {
+      if (store.trySelectForReading(nextSlot++) && isSelectedKeyVisited()) {
         visitedSlots.add(store.currentSlot);
         return true;
       }
@@ -80,15 +85,19 @@ public final class KeyScan {
     while (cursor.next()) {
       cursor.skipKey();
       if (cursor.getColumn() == ColumnIds.HEAD) {
-        int result = cache.loadScannedKey(cursor.getKey(), cursor.getValue());
+        int result = cache.loadScannedKey(cursor);
         int slot = result < 0 ? ~result : result;
         store.trySelectForReading(slot);
-        if (!visitedSlots.contains(slot) && !store.isSelectedKeyEmpty()) {
+        if (!visitedSlots.contains(slot) && isSelectedKeyVisited()) {
           loadedSlot = result < 0 ? slot : NO_SLOT;
           return true;
         }
       }
     }
     return false;
+  }
+
+  private boolean isSelectedKeyVisited() {
+    return !store.isSelectedKeyEmpty() && isVisited.test(store.getCurrentKey());
   }
 }

@@ -386,6 +386,10 @@ public final class KeyedStore {
     return table.isOccupied(slot);
   }
 
+  ColumnSet getColumns() {
+    return columns;
+  }
+
   KeyTable getTable() {
     return table;
   }

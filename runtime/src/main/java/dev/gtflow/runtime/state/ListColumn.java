@@ -8,6 +8,7 @@ import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.state.ListState;
 import java.util.NoSuchElementException;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * update = head index, appended elements, the other elements if the update is full
  * </pre>
  */
-final class ListColumn<T> extends CellColumn implements ListState<T> {
+final class ListColumn<T> extends CellColumn implements ListState<T>, ConvertibleColumn {
   private final StateCodec<T> codec;
   private final CollectionColumn largeLists;
 
@@ -117,6 +118,11 @@ final class ListColumn<T> extends CellColumn implements ListState<T> {
 
   @Override
   public void readUpdate(int slot, Decoder decoder) {
+    readConvertedUpdate(slot, decoder, UnaryOperator.identity());
+  }
+
+  @Override
+  public void readConvertedUpdate(int slot, Decoder decoder, UnaryOperator<Text> converter) {
     addToTotal(slot, -1);
     long headIndex = decoder.readUnsigned();
     long appendedIndex = decoder.readUnsigned();
@@ -126,11 +132,11 @@ final class ListColumn<T> extends CellColumn implements ListState<T> {
     } else {
       PackedList.removeFirst(list, headIndex - PackedList.getHeadIndex(list));
     }
-    list = appendElements(list, decoder.readUnsigned(), decoder);
+    list = appendElements(list, decoder.readUnsigned(), decoder, converter);
     long olderIndex = decoder.readUnsigned();
     long olderCount = decoder.readUnsigned();
     if (olderCount > 0 && olderIndex < PackedList.getHeadIndex(list)) {
-      byte[] older = appendElements(PackedList.create(olderIndex), olderCount, decoder);
+      byte[] older = appendElements(PackedList.create(olderIndex), olderCount, decoder, converter);
       PackedList.removeFirst(list, appendedIndex - PackedList.getHeadIndex(list));
       list = PackedList.appendAll(older, list);
     } else {
@@ -202,10 +208,11 @@ final class ListColumn<T> extends CellColumn implements ListState<T> {
     return list;
   }
 
-  private static byte[] appendElements(byte[] list, long count, Decoder decoder) {
+  private static byte[] appendElements(
+      byte[] list, long count, Decoder decoder, UnaryOperator<Text> converter) {
     byte[] result = list;
     for (long remaining = count; remaining > 0; remaining--) {
-      result = PackedList.append(result, Codecs.TEXT.read(decoder));
+      result = PackedList.append(result, converter.apply(Codecs.TEXT.read(decoder)));
     }
     return result;
   }

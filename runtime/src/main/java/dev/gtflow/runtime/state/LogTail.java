@@ -100,7 +100,10 @@ final class LogTail {
         next.map(
             each ->
                 new StateSection.Root(
-                    each.columnNames(), each.pinnedKeys(), each.manifest().compact()));
+                    each.columnNames(),
+                    each.pinnedKeys(),
+                    each.conversions(),
+                    each.manifest().compact()));
   }
 
   private static long getManifestBytes(Optional<StateSection.Root> root) {

@@ -10,13 +10,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Map state. A key's cell is a {@link MapBucket}. A map that outgrows that moves to a {@link
  * CollectionColumn}, until it is empty. An update holds the changed entries, or all.
  */
-final class MapColumn<M, V> extends CellColumn implements MapState<M, V> {
+final class MapColumn<M, V> extends CellColumn implements MapState<M, V>, ConvertibleColumn {
   private final StateCodec<M> keyCodec;
   private final StateCodec<V> valueCodec;
   private final @Nullable MapEntryCache<V> cache;
@@ -128,8 +129,15 @@ final class MapColumn<M, V> extends CellColumn implements MapState<M, V> {
 
   @Override
   public void readUpdate(int slot, Decoder decoder) {
+    readConvertedUpdate(slot, decoder, UnaryOperator.identity());
+  }
+
+  @Override
+  public void readConvertedUpdate(int slot, Decoder decoder, UnaryOperator<Text> converter) {
     for (int remaining = decoder.readLength(); remaining > 0; remaining--) {
-      putEntry(slot, Codecs.TEXT.read(decoder), readOptionalBytes(decoder), /* isChange= */ false);
+      Text key = Codecs.TEXT.read(decoder);
+      Text value = readOptionalBytes(decoder);
+      putEntry(slot, key, value == null ? null : converter.apply(value), /* isChange= */ false);
     }
     if (countEntries(cells.get(slot)) == 0) {
       discard(slot);

@@ -72,7 +72,7 @@ final class ReplicatedTable<V> implements VersionTable<V> {
   @Override
   public List<V> removeVersions(BiPredicate<byte[], V> isRemoved) {
     List<V> removed = new ArrayList<>();
-    for (KeyScan scan = KeyScan.ofReservedKeys(store); scan.trySelectNextKey(); ) {
+    for (KeyScan scan = KeyScan.ofReplicatedKeys(store); scan.trySelectNextKey(); ) {
       if (column.isEmpty(store.currentSlot)) {
         continue;
       }

@@ -44,6 +44,10 @@ final class RowColumn<F extends Enum<F>> implements Column, RowState<F> {
     return store.rows[getFieldOffset(slot) + field.ordinal()];
   }
 
+  void setFields(int slot, long[] fields) {
+    System.arraycopy(fields, 0, store.rows, getFieldOffset(slot), fieldCount);
+  }
+
   @Override
   public long get(F field) {
     return store.rows[store.currentRow + firstWord + field.ordinal()];

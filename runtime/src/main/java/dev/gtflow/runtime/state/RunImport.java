@@ -2,10 +2,8 @@ package dev.gtflow.runtime.state;
 
 import static dev.gtflow.runtime.state.StateSection.toText;
 
-import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.protocol.range.HashRange;
-import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.run.read.EntryCursor;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -17,12 +15,13 @@ final class RunImport {
   private final StateLog log;
   private final StoredKeys source;
 
-  private final Decoder decoder = new Decoder();
+  private final HeadReader heads;
 
   RunImport(KeyedStore store, StateLog log, StoredKeys source) {
     this.store = store;
     this.log = log;
     this.source = source;
+    heads = new HeadReader(store);
   }
 
   CompletableFuture<Void> importEntries(HashRange hashes) {
@@ -51,10 +50,15 @@ final class RunImport {
       cursor.skipKey();
       return true;
     }
-    if (cursor.getColumn() == ColumnIds.HEAD) {
-      importHead(findSlot(key), cursor.getValue());
-    } else if (findColumn(cursor.getColumn()) instanceof CollectionColumn column) {
-      column.importEntry(findSlot(key), toText(cursor.getSubkey()), toText(cursor.getValue()));
+    int id = cursor.getColumn();
+    if (id == ColumnIds.HEAD) {
+      int slot = findSlot(key);
+      heads.importHead(source, slot, cursor.getValue(), cursor.getSchema());
+      store.getReader().finishKeyUpdate(slot);
+    } else if (findColumn(id) instanceof CollectionColumn column) {
+      Text value =
+          source.conversions().convertEntry(id, cursor.getSchema(), toText(cursor.getValue()));
+      column.importEntry(findSlot(key), toText(cursor.getSubkey()), value);
     }
     log.limitUnloggedState();
     return true;
@@ -67,17 +71,13 @@ final class RunImport {
     return slot;
   }
 
+  /** Returns null for a column that was removed, or whose stage has moved to another task. */
   private @Nullable Column findColumn(int id) {
-    return store.getReader().findImportedColumn(source.ids().getName(id));
-  }
-
-  private void importHead(int slot, Bytes head) {
-    decoder.reset(head.array(), head.offset(), head.length());
-    while (decoder.getRemaining() > 0) {
-      store
-          .getReader()
-          .importColumn(source.ids().getName((int) decoder.readUnsigned()), slot, decoder);
-    }
-    store.getReader().finishKeyUpdate(slot);
+    String name = source.ids().getName(id);
+    Column column =
+        ColumnIds.isRetired(name)
+            ? null
+            : store.getReader().resolveColumn(name, /* isImport= */ true);
+    return column == null || store.getReader().isSkipped(column) ? null : column;
   }
 }

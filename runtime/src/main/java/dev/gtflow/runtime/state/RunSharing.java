@@ -39,7 +39,9 @@ final class RunSharing {
         || !columnNames.stream()
             .allMatch(
                 name ->
-                    columns.isDeclared(name) || store.getInternalColumns().isRemovedColumn(name))) {
+                    columns.isDeclared(name)
+                        || ColumnIds.isRetired(name)
+                        || store.getInternalColumns().isRemovedColumn(name))) {
       return false;
     }
     EntryCursor cursor = parent.runs().openScan(parent.getReservedHashes());
@@ -67,13 +69,19 @@ final class RunSharing {
 
   /** Copies the replicated keys and this task's timers, once the store has the shared runs. */
   CompletableFuture<Void> copyTaskKeys() {
+    return new RunImport(store, store.getLog(), parent)
+        .importReplicatedKeys()
+        .thenCompose(imported -> copyTimers());
+  }
+
+  CompletableFuture<Void> copyTimers() {
 
     EntryCursor entries =
         parent.runs().openKeyCursor(parent.computeHash(TimerIndex.KEY), toBytes(TimerIndex.KEY));
     StoredKeys own = store.cache.getStoredKeys();
-    return new RunImport(store, store.getLog(), parent)
-        .importReplicatedKeys()
-        .thenCompose(imported -> store.getLog().runSteps(() -> flushTimerEntries(entries, own)))
+    return store
+        .getLog()
+        .runSteps(() -> flushTimerEntries(entries, own))
         .thenRun(() -> store.cache.timerIndexes.forEach(index -> index.restoreIndex(own)));
   }
 
@@ -87,7 +95,11 @@ final class RunSharing {
       hasEntry = entries.next();
       if (hasEntry && isLocalTimer(toText(entries.getSubkey()))) {
         StoredKeys.writeEntry(
-            writer, entries.getColumn(), toText(entries.getSubkey()), toText(entries.getValue()));
+            writer,
+            entries.getColumn(),
+            StoredKeys.NO_SCHEMA,
+            toText(entries.getSubkey()),
+            toText(entries.getValue()));
         isEmpty = false;
       }
     }

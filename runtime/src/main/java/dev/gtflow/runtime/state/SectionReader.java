@@ -49,22 +49,13 @@ final class SectionReader {
     return isReading;
   }
 
-  /** Applies a column of one of this task's heads, and returns it unless it was skipped. */
-  @Nullable Column readStoredColumn(String name, int slot, Decoder decoder) {
-    return applyUpdate(resolveStoredColumn(name), slot, decoder);
-  }
-
-  /** Returns null for a column whose stage has moved to another task. */
-  @Nullable Column findImportedColumn(String name) {
-    columns.activateColumn(name);
-    Column column = getImportedColumn(name);
-    return isSkipped(column) ? null : column;
-  }
-
-  /** Applies a column of another task's head. */
-  void importColumn(String name, int slot, Decoder decoder) {
-    columns.activateColumn(name);
-    applyUpdate(getImportedColumn(name), slot, decoder);
+  /** Returns the column that a head names, which may be one that {@link #isSkipped}. */
+  Column resolveColumn(String name, boolean isImport) {
+    if (isImport) {
+      columns.activateColumn(name);
+      return getImportedColumn(name);
+    }
+    return resolveStoredColumn(name);
   }
 
   void finishKeyUpdate(int slot) {
@@ -91,7 +82,8 @@ final class SectionReader {
     return column;
   }
 
-  private @Nullable Column applyUpdate(Column column, int slot, Decoder decoder) {
+  /** Returns {@code column} unless it is skipped. */
+  @Nullable Column applyUpdate(Column column, int slot, Decoder decoder) {
     if (isSkipped(column)) {
       column.skipUpdate(slot, decoder);
       return null;
@@ -174,7 +166,7 @@ final class SectionReader {
     return skipped == null ? columns.getColumn(name) : skipped;
   }
 
-  private boolean isSkipped(Column column) {
+  boolean isSkipped(Column column) {
     return skippedColumnsByName.containsValue(column);
   }
 

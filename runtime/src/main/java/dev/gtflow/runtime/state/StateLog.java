@@ -13,8 +13,8 @@ import dev.gtflow.runtime.run.ManifestSnapshot;
 import dev.gtflow.runtime.run.RunContext;
 import dev.gtflow.runtime.run.RunStatistics;
 import dev.gtflow.runtime.run.RunStore;
+import dev.gtflow.runtime.run.compaction.RunSettings;
 import dev.gtflow.runtime.run.format.RunWriter;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -104,7 +104,10 @@ public final class StateLog implements CheckpointParticipant {
         new KeyCache(
             store,
             columns,
-            new StoredKeys(RunStore.create(context, range), new ColumnIds(List.of())));
+            new StoredKeys(
+                RunStore.create(context, range),
+                new ColumnIds(List.of()),
+                new Conversions(List.of())));
     evictor = new KeyEvictor(store, cache, columns);
     evictor.setWakeUp(() -> context.loop().execute(() -> {}));
     warmer = new CacheWarmer(cache, memory);
@@ -381,6 +384,23 @@ public final class StateLog implements CheckpointParticipant {
     updateStatistics();
   }
 
+  /** Shares the runs of a store that is only read, including the flushes that it cannot store. */
+  void inheritUnstoredRuns(RunStore parent, HashRange hashes) {
+    getRuns().inheritRuns(parent.takeManifest().bytes(), hashes);
+    startRuns();
+    lastFlushNumber = getRuns().inheritFlushes(parent, hashes);
+    hasUnloggedState = true;
+    updateStatistics();
+  }
+
+  StateReplay getReplay() {
+    return replay;
+  }
+
+  RunSettings getRunSettings() {
+    return context.settings();
+  }
+
   /** See {@link RunStore#getInheritedIndexes}. */
   public Map<LogId, Long> getInheritedIndexes() {
     return getRuns().getInheritedIndexes();
@@ -452,7 +472,7 @@ public final class StateLog implements CheckpointParticipant {
         && (pass == Pass.STORING || (!hasUnloggedState && !areMergesHeld));
   }
 
-  private void flushKeys() {
+  void flushKeys() {
     store.getWriter().markFlushed();
     evictor.recordUse(store.getWriter().getSelectedSlots());
     schedule.recordFlush();
@@ -470,16 +490,12 @@ public final class StateLog implements CheckpointParticipant {
   }
 
   private StateSection.Root createRoot(ManifestSnapshot manifest) {
-    List<byte[]> pinnedKeys = new ArrayList<>();
-    for (UpdatedColumn column : columns.cellColumns) {
-      if (column instanceof CountColumn count) {
-        count
-            .getSlots()
-            .forEach(slot -> pinnedKeys.add(store.getTable().getKey(slot).toByteArray()));
-      }
-    }
+    StoredKeys stored = cache.getStoredKeys();
     return new StateSection.Root(
-        cache.getStoredKeys().ids().getNames(), pinnedKeys, manifest.bytes());
+        stored.ids().getNames(),
+        cache.listCountingKeys(),
+        stored.conversions().encode(),
+        manifest.bytes());
   }
 
   private void handleRunChange() {

@@ -12,10 +12,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Loads the sections of a task's own log, or of other tasks' logs, into a store. */
 final class StateReplay {
+  /** What a blind replay cannot count itself. See {@link StateSection} for the components. */
+  record Counts(long keyCount, Map<String, Long> totals, List<byte[]> countingKeys) {}
+
   private final KeyedStore store;
   private final ColumnSet columns;
   private final RunContext context;
@@ -42,6 +46,10 @@ final class StateReplay {
   /** Sets the routing hashes of the keys that an import keeps. */
   void setLocalHashes(IntPredicate isLocal) {
     isLocalHash = isLocal;
+  }
+
+  IntPredicate getLocalHashes() {
+    return isLocalHash;
   }
 
   boolean isImportedKey(Text key) {
@@ -74,13 +82,18 @@ final class StateReplay {
     }
     StoredKeys source =
         new StoredKeys(
-            RunStore.restore(context, root.manifest()), new ColumnIds(root.columnNames()));
+            RunStore.restore(context, root.manifest()),
+            new ColumnIds(root.columnNames()),
+            Conversions.decode(root.conversions()));
     RunSharing sharing = new RunSharing(store, source, context.settings());
     CompletableFuture<Void> finished =
         mayShareRuns
                 && imported.hasStoredRuns()
                 && sharing.isPossible(root.columnNames(), columns)
-                && store.cache.getStoredKeys().ids().tryAdopt(resolveColumns(root))
+                && store
+                    .cache
+                    .getStoredKeys()
+                    .tryAdopt(resolveColumns(root), source.conversions().getSteps())
             ? shareRuns(sharing, root, imported)
             : copyRuns(source).thenCompose(copied -> importTail(imported));
     return finished.whenComplete((ignored, failure) -> source.runs().close());
@@ -98,7 +111,8 @@ final class StateReplay {
             store.cache.beginRestore(
                 new StoredKeys(
                     RunStore.restore(context, present.manifest()),
-                    new ColumnIds(resolveColumns(present)))));
+                    new ColumnIds(resolveColumns(present)),
+                    Conversions.decode(present.conversions()))));
     restoredBytes += restored.sumChangeBytes();
     return () -> {
       boolean hasApplied = tryApplyOldestChanges(restored, /* isImport= */ false);
@@ -120,7 +134,9 @@ final class StateReplay {
     store.getWriter().forgetRows();
     root.ifPresent(
         present ->
-            finishBlindReplay(present, restored.getKeyCount(), restored.getTotals(), key -> true));
+            finishBlindReplay(
+                new Counts(restored.getKeyCount(), restored.getTotals(), present.pinnedKeys()),
+                key -> true));
     for (IdleTimerColumn column : store.getIdleTimers()) {
       IntStream.range(0, store.getTable().getSlotLimit()).forEach(column::enqueueSlot);
     }
@@ -137,34 +153,44 @@ final class StateReplay {
 
   private CompletableFuture<Void> shareRuns(
       RunSharing sharing, StateSection.Root root, LogTail imported) {
-    long keyCount = store.cache.getKeyCount() + sharing.estimateShare(imported.getKeyCount());
+    store.getLog().getRuns().inheritRuns(root.manifest(), sharing.getSharedHashes());
+    return replayOnSharedRuns(
+        sharing,
+        new Counts(imported.getKeyCount(), imported.getTotals(), root.pinnedKeys()),
+        () -> sharing.copyTaskKeys().thenCompose(copied -> importTail(imported)));
+  }
+
+  /** Adds a parent's share of {@code counts}, and applies what its runs lack by {@code replay}. */
+  CompletableFuture<Void> replayOnSharedRuns(
+      RunSharing sharing, Counts counts, Supplier<CompletableFuture<Void>> replay) {
+    long keyCount = store.cache.getKeyCount() + sharing.estimateShare(counts.keyCount);
     Map<String, Long> totals = columns.getTotals();
-    imported
-        .getTotals()
-        .forEach((name, total) -> totals.merge(name, sharing.estimateShare(total), Long::sum));
-    StoredKeys own = store.cache.getStoredKeys();
-    own.runs().inheritRuns(root.manifest(), sharing.getSharedHashes());
-    store.cache.beginRestore(own);
-    return sharing
-        .copyTaskKeys()
-        .thenCompose(copied -> importTail(imported))
-        .thenRun(() -> finishBlindReplay(root, keyCount, totals, this::isImportedKey));
+    counts.totals.forEach(
+        (name, total) -> totals.merge(name, sharing.estimateShare(total), Long::sum));
+    store.cache.beginRestore(store.cache.getStoredKeys());
+    return replay
+        .get()
+        .thenRun(
+            () ->
+                finishBlindReplay(
+                    new Counts(keyCount, totals, counts.countingKeys), this::isImportedKey));
   }
 
   private List<String> resolveColumns(StateSection.Root root) {
     List<String> names =
         ColumnIds.retireNames(root.columnNames(), store.getInternalColumns()::isRemovedColumn);
     // This fails for a state that the job lacks, before any of its keys is loaded.
-    names.forEach(store.getReader()::resolveStoredColumn);
+    names.stream()
+        .filter(name -> !ColumnIds.isRetired(name))
+        .forEach(store.getReader()::resolveStoredColumn);
     return names;
   }
 
-  private void finishBlindReplay(
-      StateSection.Root root, long keyCount, Map<String, Long> totals, Predicate<Text> isLocalKey) {
-    store.cache.finishRestore(keyCount);
-    columns.setTotals(totals);
+  private void finishBlindReplay(Counts counts, Predicate<Text> isLocalKey) {
+    store.cache.finishRestore(counts.keyCount);
+    columns.setTotals(counts.totals);
     store.cache.loadKeys(
-        root.pinnedKeys().stream()
+        counts.countingKeys.stream()
             .map(key -> Text.wrap(key, 0, key.length))
             .filter(isLocalKey)
             .toList());

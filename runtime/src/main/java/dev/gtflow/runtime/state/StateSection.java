@@ -14,7 +14,8 @@ import java.util.Optional;
 /**
  * The keyed state's part of one checkpoint. A section of a version below 4 is only its changes.
  *
- * <pre>section = version, flags, key count, totals, (column names, pinned keys, manifest)?, changes
+ * <pre>
+ * section = version, flags, key count, totals, (column names, pinned keys, conversions, manifest)?, changes
  * </pre>
  *
  * @param totals the entry counts of lists and maps over all keys, by column name, unless 0
@@ -40,8 +41,10 @@ public record StateSection(
    *
    * @param columnNames see {@link ColumnIds}
    * @param pinnedKeys the keys that hold a count of the whole task, which a restore loads at once
+   * @param conversions see {@link Conversions}
    */
-  public record Root(List<String> columnNames, List<byte[]> pinnedKeys, Bytes manifest) {}
+  public record Root(
+      List<String> columnNames, List<byte[]> pinnedKeys, Bytes conversions, Bytes manifest) {}
 
   /** Returns empty for a section that holds only changes. */
   public static Optional<StateSection> decode(Bytes section) {
@@ -61,6 +64,7 @@ public record StateSection(
                 new Root(
                     SectionWriter.NAMES_CODEC.read(decoder),
                     KEYS.read(decoder),
+                    Bytes.wrap(Codecs.BYTES.read(decoder)),
                     toBytes(Codecs.TEXT.read(decoder))))
             : Optional.empty();
     return Optional.of(
@@ -83,6 +87,7 @@ public record StateSection(
         present -> {
           SectionWriter.NAMES_CODEC.write(header, present.columnNames);
           KEYS.write(header, present.pinnedKeys);
+          Codecs.TEXT.write(header, toText(present.conversions));
           header.writeUnsigned(present.manifest.length());
         });
     return List.of(

@@ -13,6 +13,7 @@ import dev.gtflow.runtime.run.RunStore;
 import dev.gtflow.runtime.run.format.RunWriter;
 import dev.gtflow.runtime.run.read.EntryCursor;
 import dev.gtflow.runtime.run.read.Lookup;
+import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +23,30 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>head = (column id, full update)*, as in a section</pre>
  */
-record StoredKeys(RunStore runs, ColumnIds ids) {
-  /** No entry needs a schema number, since a migration converts all of them. */
-  private static final int NO_SCHEMA = 0;
+record StoredKeys(RunStore runs, ColumnIds ids, Conversions conversions) {
+  /** The schema number of entries that no migration changes. */
+  static final int NO_SCHEMA = 0;
+
+  /**
+   * Takes the numbering of columns and schemas of runs that it will share, unless it has another.
+   */
+  boolean tryAdopt(List<String> columnNames, List<Conversions.Step> steps) {
+    boolean isAdopted =
+        (runs.isEmpty() || steps.equals(conversions.getSteps())) && ids.tryAdopt(columnNames);
+    if (isAdopted && runs.isEmpty()) {
+      conversions.setSteps(steps);
+    }
+    return isAdopted;
+  }
+
+  /** Lets merges free the large collections and the timer indexes of removed states. */
+  void dropRetiredColumns() {
+    for (String name : ids.getNames()) {
+      if (ColumnIds.isRetired(name)) {
+        runs.dropColumn(ids.getId(name));
+      }
+    }
+  }
 
   /** The keys that belong to the task itself have the first hash of its range. */
   int computeHash(Text key) {
@@ -43,10 +65,6 @@ record StoredKeys(RunStore runs, ColumnIds ids) {
     return new Lookup(computeHash(key), toBytes(key), ColumnIds.HEAD, Bytes.EMPTY);
   }
 
-  @Nullable Bytes findHead(Text key) {
-    return findValue(createHeadLookup(key));
-  }
-
   StoredEntries getEntries(Text key, String columnName) {
     int hash = computeHash(key);
     Bytes storedKey = Bytes.wrap(key.toByteArray());
@@ -54,8 +72,11 @@ record StoredKeys(RunStore runs, ColumnIds ids) {
     return new StoredEntries() {
       @Override
       public @Nullable Text findValue(Text subkey) {
-        Bytes value = StoredKeys.this.findValue(new Lookup(hash, storedKey, id, toBytes(subkey)));
-        return value == null ? null : toText(value);
+        Lookup lookup = new Lookup(hash, storedKey, id, toBytes(subkey));
+        runs.lookUp(lookup);
+        return lookup.isFound()
+            ? conversions.convertEntry(id, lookup.getSchema(), toText(lookup.getValue()))
+            : null;
       }
 
       @Override
@@ -64,14 +85,17 @@ record StoredKeys(RunStore runs, ColumnIds ids) {
             runs.openCursor(hash, storedKey, id, toBytes(fromSubkey), createEnd(lastPosition));
         boolean isContinued = true;
         while (isContinued && cursor.next()) {
-          isContinued = visitor.test(toText(cursor.getSubkey()), toText(cursor.getValue()));
+          isContinued =
+              visitor.test(
+                  toText(cursor.getSubkey()),
+                  conversions.convertEntry(id, cursor.getSchema(), toText(cursor.getValue())));
         }
       }
     };
   }
 
   /** Writes one column of the writer's present key. */
-  static StoredEntries.Writer createWriter(RunWriter writer, int columnId) {
+  StoredEntries.Writer createWriter(RunWriter writer, int columnId) {
     return new StoredEntries.Writer() {
       @Override
       public boolean tryWriteSimilarEntry(
@@ -92,26 +116,22 @@ record StoredKeys(RunStore runs, ColumnIds ids) {
 
       @Override
       public void writeEntry(Text subkey, @Nullable Text value) {
-        StoredKeys.writeEntry(writer, columnId, subkey, value);
+        StoredKeys.writeEntry(writer, columnId, conversions.getSchemaNumber(), subkey, value);
       }
     };
   }
 
   /** Sets an entry of the writer's present key, or deletes it if {@code value} is null. */
-  static void writeEntry(RunWriter writer, int columnId, Text subkey, @Nullable Text value) {
+  static void writeEntry(
+      RunWriter writer, int columnId, int schemaNumber, Text subkey, @Nullable Text value) {
     if (value == null) {
       writer.delete(columnId, toBytes(subkey));
     } else {
-      writer.put(columnId, toBytes(subkey), NO_SCHEMA, RunWriter.NO_EXPIRY, toBytes(value));
+      writer.put(columnId, toBytes(subkey), schemaNumber, RunWriter.NO_EXPIRY, toBytes(value));
     }
   }
 
   private static @Nullable Bytes createEnd(long lastPosition) {
     return lastPosition == Long.MAX_VALUE ? null : toBytes(Subkeys.createLowest(lastPosition + 1));
-  }
-
-  private @Nullable Bytes findValue(Lookup lookup) {
-    runs.lookUp(lookup);
-    return lookup.isFound() ? lookup.getValue() : null;
   }
 }

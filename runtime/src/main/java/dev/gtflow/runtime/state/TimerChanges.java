@@ -51,7 +51,11 @@ final class TimerChanges {
     PrefixSort.sortEntries(order, 0, entryCount, this::getSubkey);
     for (long entry : order) {
       StoredKeys.writeEntry(
-          writer, columnId, getSubkey((int) entry), deletions.get((int) entry) ? null : NO_VALUE);
+          writer,
+          columnId,
+          StoredKeys.NO_SCHEMA,
+          getSubkey((int) entry),
+          deletions.get((int) entry) ? null : NO_VALUE);
     }
   }
 

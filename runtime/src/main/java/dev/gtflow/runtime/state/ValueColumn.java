@@ -6,10 +6,11 @@ import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.state.ValueState;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Value state. Values are kept encoded, so that they pin no input batch and have a known size. */
-final class ValueColumn<T> extends CellColumn implements ValueState<T> {
+final class ValueColumn<T> extends CellColumn implements ValueState<T>, ConvertibleColumn {
   private final StateCodec<T> codec;
   private final @Nullable ValueCache<T> cache;
 
@@ -80,8 +81,18 @@ final class ValueColumn<T> extends CellColumn implements ValueState<T> {
 
   @Override
   public void readUpdate(int slot, Decoder decoder) {
+    readConvertedUpdate(slot, decoder, UnaryOperator.identity());
+  }
+
+  @Override
+  public void readConvertedUpdate(int slot, Decoder decoder, UnaryOperator<Text> converter) {
     Text encoded = readOptionalBytes(decoder);
-    replace(slot, encoded == null ? null : encoded.toByteArray());
+    replace(slot, encoded == null ? null : converter.apply(encoded).toByteArray());
+  }
+
+  /** Sets a value, without counting that as a change. */
+  void loadValue(int slot, Text encoded) {
+    replace(slot, encoded.toByteArray());
   }
 
   @Override

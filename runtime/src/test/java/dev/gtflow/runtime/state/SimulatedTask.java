@@ -11,20 +11,46 @@ import java.util.function.Function;
 
 /** A store with the states {@code S}, its checkpoint log, and its runs in simulated logs. */
 final class SimulatedTask<S> {
-  final SimulatedRuns runs = new SimulatedRuns(1);
+  final SimulatedRuns runs;
   final List<Bytes> sections = new ArrayList<>();
   KeyedStore store;
   S states;
 
   private final RunSettings settings;
+  private final int groupId;
   private final Function<KeyedStore, S> stateFactory;
   private int passStartIndex;
 
   SimulatedTask(long limitBytes, RunSettings settings, Function<KeyedStore, S> stateFactory) {
+    this(new SimulatedRuns(1), 0, limitBytes, settings, stateFactory);
+    store.getLog().finishReplay();
+  }
+
+  private SimulatedTask(
+      SimulatedRuns runs,
+      int groupId,
+      long limitBytes,
+      RunSettings settings,
+      Function<KeyedStore, S> stateFactory) {
+    this.runs = runs;
+    this.groupId = groupId;
     this.settings = settings;
     this.stateFactory = stateFactory;
     openStore(limitBytes);
-    store.getLog().finishReplay();
+  }
+
+  /** Returns an empty task of the next group, whose replay the caller must finish. */
+  <T> SimulatedTask<T> createSuccessor(Function<KeyedStore, T> factory) {
+    return new SimulatedTask<>(
+        runs, groupId + 1, store.getNodeMemory().getLimitBytes(), settings, factory);
+  }
+
+  /** Passes the log of {@code parent} to this task, whose import the caller must finish. */
+  void importSections(SimulatedTask<?> parent) {
+    for (Bytes section : parent.sections) {
+      store.getLog().importSection(section, hash -> true);
+      runs.await(store.getLog().awaitCapacity());
+    }
   }
 
   void selectKey(String key) {
@@ -93,7 +119,7 @@ final class SimulatedTask<S> {
   }
 
   private void openStore(long limitBytes) {
-    store = runs.createStore(new StateMemory(limitBytes), settings, 0);
+    store = runs.createStore(new StateMemory(limitBytes), settings, groupId);
     states = stateFactory.apply(store);
     store.open();
   }

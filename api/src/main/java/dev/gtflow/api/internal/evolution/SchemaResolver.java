@@ -32,6 +32,7 @@ public final class SchemaResolver {
   private final Map<String, Set<TypeChange>> changesByRenameName = new TreeMap<>();
   private String subject = "";
   private boolean isSink;
+  private boolean mayRefuseValues;
 
   /** Counts the conversions that can make different values equal. */
   private int mergeCount;
@@ -81,6 +82,17 @@ public final class SchemaResolver {
     return listMembers(from).stream()
         .map(name -> newNames.indexOf(mapName(from, to, name, newNames)))
         .toList();
+  }
+
+  /** Returns, for each field of a row state's new enum, its old index, or -1 if it is added. */
+  public int[] mapRowFields(Schema from, Schema to) {
+    List<Integer> newIndexes = mapMembers(from, to);
+    return IntStream.range(0, to.constants().size()).map(newIndexes::indexOf).toArray();
+  }
+
+  /** Returns whether a resolved converter throws for some values, in which it finds a collision. */
+  public boolean mayRefuseValues() {
+    return mayRefuseValues;
   }
 
   static List<String> listMembers(Schema schema) {
@@ -201,6 +213,7 @@ public final class SchemaResolver {
       losses.add("set elements that become equal in %s of %s".formatted(path, subject));
     }
     boolean checksElements = mayLoseElements && !isSink;
+    mayRefuseValues |= checksElements;
     String failure =
         "%s: two elements of a set in %s would be equal; keep them distinct, or first merge them in the job's code"
             .formatted(subject, path);
@@ -233,6 +246,7 @@ public final class SchemaResolver {
               .formatted(path, subject));
     }
     boolean checksKeys = mayMergeKeys && !isSink;
+    mayRefuseValues |= checksKeys;
     String failure =
         "%s: two entries of a map in %s would have the same key; keep the keys distinct, or first merge the entries in the job's code"
             .formatted(subject, path);
