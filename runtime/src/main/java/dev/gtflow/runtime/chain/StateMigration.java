@@ -23,6 +23,7 @@ import dev.gtflow.runtime.state.StateAccessor;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -88,7 +89,7 @@ public final class StateMigration {
         from.scanner()
             .accept(
                 entry -> {
-                  List<Object> unused = converter.apply(entry);
+                  Objects.requireNonNull(converter.apply(entry));
                   if (--remainingCount[0] == 0) {
                     throw new EndOfSample();
                   }

@@ -35,8 +35,8 @@ final class FlushSchedule {
   private boolean isDue;
   private long unflushedBytes;
 
-  /** The part of the tail that the flush in progress will replace. */
-  private long flushingBytes;
+  /** Whether the tail also has the changes of a flush that is not stored yet. */
+  private boolean isFlushing;
 
   private long flushedInsertionCount;
   private Cancellable idleTimer = Cancellable.NONE;
@@ -48,12 +48,13 @@ final class FlushSchedule {
   }
 
   boolean isDue() {
-    return isDue;
+    // The bound falls with each eviction.
+    return isDue || unflushedBytes > getMaxUnflushedBytes();
   }
 
   /** Returns whether the tail must stop growing until a flush is stored. */
   boolean isTailFull() {
-    return flushingBytes + unflushedBytes > 2 * getMaxUnflushedBytes();
+    return unflushedBytes > (isFlushing ? 1 : 2) * getMaxUnflushedBytes();
   }
 
   void requestFlush() {
@@ -69,7 +70,7 @@ final class FlushSchedule {
         cache.getDeletedKeyCount() > Math.max(MIN_DELETED_KEY_COUNT, table.getKeyCount() / 2)
             || (table.getInsertionCount() - flushedInsertionCount > MAX_INSERTED_KEY_COUNT
                 && cache.getDirtySlots().cardinality() > MAX_INSERTED_KEY_COUNT);
-    isDue |= unflushedBytes > getMaxUnflushedBytes();
+
     idleTimer.cancel();
     if (unflushedBytes > context.settings().inlineBytes() && !cache.getDirtySlots().isEmpty()) {
       idleTimer = context.loop().schedule(IDLE_NANOS, this::requestFlush);
@@ -84,14 +85,14 @@ final class FlushSchedule {
   void recordFlush() {
     cancelTimers();
     isDue = false;
-    flushingBytes += unflushedBytes;
+    isFlushing = true;
     unflushedBytes = 0;
     flushedInsertionCount = store.getTable().getInsertionCount();
   }
 
   /** Follows the section whose manifest has the last flush. */
   void recordStoredFlush() {
-    flushingBytes = 0;
+    isFlushing = false;
   }
 
   void cancelTimers() {

@@ -12,7 +12,6 @@ import dev.gtflow.runtime.state.Conversions.Change;
 import dev.gtflow.runtime.state.Conversions.Conversion;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +20,7 @@ final class HeadReader {
   private final KeyedStore store;
   private final RowTexts texts;
   private final Decoder decoder = new Decoder();
-  private final Map<Change, Column> skippingColumns = new IdentityHashMap<>();
+  private final IdentityHashMap<Change, Column> skippingColumns = new IdentityHashMap<>();
 
   HeadReader(KeyedStore store) {
     this.store = store;

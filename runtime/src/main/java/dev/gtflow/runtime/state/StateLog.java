@@ -205,7 +205,6 @@ public final class StateLog implements CheckpointParticipant {
     isAppendNeeded = false;
     if (pass == Pass.STARTING) {
       flags |= STARTS_FLUSH;
-      schedule.recordChanges(changes.length());
       flushKeys();
       pass = Pass.STORING;
       if (evictor.tryShrinkTable()) {

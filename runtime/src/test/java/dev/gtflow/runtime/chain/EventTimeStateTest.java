@@ -233,6 +233,7 @@ class EventTimeStateTest {
     task.restart();
     task.runUntilIdle();
 
+    assertThat(task.maxSectionBytes).isLessThan(1 << 20);
     assertThat(task.store.getUsedBytes()).isLessThan(100_000);
     IntStream.range(0, rowCount)
         .forEach(index -> task.sendEvent(0, new Reading("k" + index, 1, "")));
