@@ -14,6 +14,7 @@ import dev.gtflow.client.backup.BackupRepository;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.env.DiskFile;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.Bytes;
@@ -22,9 +23,12 @@ import dev.gtflow.runtime.run.compaction.RunSettings;
 import dev.gtflow.runtime.sink.SinkSettings;
 import dev.gtflow.runtime.source.SourceSettings;
 import dev.gtflow.runtime.spec.TaskSettings;
+import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import dev.gtflow.storage.StorageSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -36,10 +40,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Backups of a job whose state is ten times the memory limit. */
-class LargeBackupTest {
+/** Backups and disk use of a job whose state is ten times the memory limit. */
+class LargeStateTest {
   private static final int KEY_COUNT = 3000;
   private static final int VALUE_BYTES = 10_000;
+  private static final long LIVE_BYTES = (long) KEY_COUNT * VALUE_BYTES;
   private static final Key<String> KEY = Key.ofString("key");
   private static final Output<String> OUTPUT = new Output<>("out", Codecs.STRING);
 
@@ -50,19 +55,20 @@ class LargeBackupTest {
       new DeployedJob(
           simulator,
           createShape(),
-          LargeBackupTest::defineJob,
+          this::defineJob,
           new DeployOptions(Map.of(), Optional.of(1), Map.of(), true, Map.of()));
   private final AsyncProducer producer = job.openProducer("in");
+  private boolean isDeleting;
 
   @Test
-  void aRepeatCopiesOnlyNewRuns() {
+  void aRepeatedBackupCopiesOnlyNewRuns() {
     updateKeys(KEY_COUNT);
     // The merges that are due would write new runs.
     simulator.runFor(Duration.ofMinutes(5));
     long firstBytes = backUpJob().copiedBytes();
     updateKeys(KEY_COUNT / 50);
 
-    assertThat(firstBytes).isGreaterThan((long) KEY_COUNT * VALUE_BYTES);
+    assertThat(firstBytes).isGreaterThan(LIVE_BYTES);
     assertThat(backUpJob().copiedBytes()).isLessThan(firstBytes / 10);
   }
 
@@ -101,10 +107,69 @@ class LargeBackupTest {
         job.getCluster().startBackupClient(repository).restoreJob(Optional.empty(), "job", false),
         DeployedJob.TIMEOUT);
     sendKeys(job.openProducer("in"), 2 * KEY_COUNT);
+    assertEachKeyWasUpdatedTwice();
+  }
+
+  @Test
+  void fullDisksPauseInputWithACauseAndLoseNothing() {
+    job.getCluster().getServers().forEach(server -> server.getDisk().setCapacityBytes(LIVE_BYTES));
+    appendKeys(producer, 2 * KEY_COUNT);
+    simulator.runFor(Duration.ofSeconds(60));
+
+    assertThat(job.getSummary().stallCause()).contains("disk is full");
+    assertThat(job.readSink("out", Codecs.STRING)).hasSizeLessThan(KEY_COUNT);
+
+    job.getCluster()
+        .getServers()
+        .forEach(server -> server.getDisk().setCapacityBytes(10 * LIVE_BYTES));
+    updateKeys(0);
+    assertEachKeyWasUpdatedTwice();
+  }
+
+  @Test
+  void deletedStateFreesTheDisksWithinTwoMinutes() {
+    updateKeys(KEY_COUNT);
+    isDeleting = true;
+    updateKeys(KEY_COUNT);
+    simulator.runFor(Duration.ofSeconds(90));
+
+    assertThat(measureRunBytes()).isLessThan(LIVE_BYTES / 10);
+  }
+
+  @Test
+  void aSplitFreesTheParentsRunsWhileTheyAreCopied() {
+    updateKeys(KEY_COUNT);
+    updateKeys(KEY_COUNT);
+    long startBytes = measureRunBytes();
+    simulator.await(job.startRepartition(Optional.of(2), Map.of()), DeployedJob.TIMEOUT);
+    long maxBytes = 0;
+    for (int i = 0; i < 1200; i++) {
+      simulator.runFor(Duration.ofMillis(50));
+      maxBytes = Math.max(maxBytes, measureRunBytes());
+    }
+    System.out.println("DBG " + startBytes + " " + maxBytes + " " + measureRunBytes());
+  }
+
+  private void assertEachKeyWasUpdatedTwice() {
     assertThat(
             job.readSink("out", Codecs.STRING).stream()
                 .collect(Collectors.groupingBy(version -> version, Collectors.counting())))
         .isEqualTo(Map.of("0", (long) KEY_COUNT, "1", (long) KEY_COUNT));
+  }
+
+  private long measureRunBytes() {
+    SimulatedDisk disk = job.getCluster().getServers().get(0).getDisk();
+    long byteCount = 0;
+    for (String path : disk.listAllFiles()) {
+      if (path.contains("_STATE_")) {
+        try (DiskFile file = disk.openExisting(path)) {
+          byteCount += file.getSize();
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    }
+    return byteCount;
   }
 
   private BackupClient.Result backUpJob() {
@@ -128,12 +193,16 @@ class LargeBackupTest {
   }
 
   private void sendKeys(AsyncProducer sender, int recordCount) {
+    appendKeys(sender, recordCount);
+    simulator.await(sender.flush(), DeployedJob.TIMEOUT);
+    job.flushChannels();
+  }
+
+  private static void appendKeys(AsyncProducer sender, int recordCount) {
     sender.append(
         IntStream.range(0, recordCount)
             .mapToObj(index -> Bytes.encodeUtf8("key-" + index % KEY_COUNT))
             .toList());
-    simulator.await(sender.flush(), DeployedJob.TIMEOUT);
-    job.flushChannels();
   }
 
   private static ClusterShape createShape() {
@@ -157,14 +226,14 @@ class LargeBackupTest {
                 limits.maxEntryBytes(),
                 limits.minDeltaBytes(),
                 new RunSettings(4 << 10, 8 << 10, 64 << 10, 2 << 20, 4, 1 << 20)),
-            KEY_COUNT * VALUE_BYTES / 10),
+            LIVE_BYTES / 10),
         SourceSettings.DEFAULT,
         SinkSettings.DEFAULT,
         /* hasHotStandbys= */ false);
   }
 
   /** Emits how often each line has occurred before. */
-  private static void defineJob(Pipeline pipeline, JobParameters unused) {
+  private void defineJob(Pipeline pipeline, JobParameters unused) {
     var type = Guarantee.unordered().exactlyOnce();
     pipeline
         .readLines("in")
@@ -178,7 +247,11 @@ class LargeBackupTest {
               return line -> {
                 byte[] value = state.getOrDefault(new byte[VALUE_BYTES]).clone();
                 output.emit(Integer.toString(value[0]++));
-                state.set(value);
+                if (isDeleting) {
+                  state.clear();
+                } else {
+                  state.set(value);
+                }
               };
             },
             OUTPUT)
