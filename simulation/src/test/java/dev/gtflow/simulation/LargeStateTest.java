@@ -137,17 +137,13 @@ class LargeStateTest {
   }
 
   @Test
-  void aSplitFreesTheParentsRunsWhileTheyAreCopied() {
+  void aSplitFreesTheParentsRunsWithinAMinute() {
     updateKeys(KEY_COUNT);
     updateKeys(KEY_COUNT);
-    long startBytes = measureRunBytes();
     simulator.await(job.startRepartition(Optional.of(2), Map.of()), DeployedJob.TIMEOUT);
-    long maxBytes = 0;
-    for (int i = 0; i < 1200; i++) {
-      simulator.runFor(Duration.ofMillis(50));
-      maxBytes = Math.max(maxBytes, measureRunBytes());
-    }
-    System.out.println("DBG " + startBytes + " " + maxBytes + " " + measureRunBytes());
+    simulator.runFor(Duration.ofSeconds(60));
+
+    assertThat(measureRunBytes()).isBetween(LIVE_BYTES, LIVE_BYTES * 6 / 5);
   }
 
   private void assertEachKeyWasUpdatedTwice() {

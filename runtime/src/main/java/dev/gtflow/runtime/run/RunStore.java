@@ -105,7 +105,12 @@ public final class RunStore {
    */
   public void inheritRuns(Bytes parentManifest, HashRange hashes) {
     List<RunReference> references = new ArrayList<>(reader.getReferences());
-    references.addAll(openReferences(Manifest.decode(parentManifest), hashes));
+    Manifest parent = Manifest.decode(parentManifest);
+    if (maintenance.getInventory().listLevel(Logged.BASE_LEVEL).isEmpty()) {
+      // The parent's base can be trimmed only in its order, which starts at that hash.
+      policy.startSweepsAt(parent.sweepHash());
+    }
+    references.addAll(openReferences(parent, hashes));
     reader.setReferences(references);
     inheritedIndexes = maintenance.getInventory().listInheritedIndexes();
     hasNewManifest = true;

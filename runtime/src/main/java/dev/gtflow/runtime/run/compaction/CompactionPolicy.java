@@ -77,6 +77,11 @@ public final class CompactionPolicy {
     return sweepHash;
   }
 
+  /** It must precede the first sweep. A hash outside the range is ignored. */
+  public void startSweepsAt(long hash) {
+    sweepHash = range.containsHash((int) hash) ? hash : sweepHash;
+  }
+
   public void recordFlush(long byteCount) {
     creditBytes += (long) (SWEEP_BYTES_PER_FLUSHED_BYTE * byteCount);
   }
