@@ -72,7 +72,9 @@ final class FlushSchedule {
                 && cache.getDirtySlots().cardinality() > MAX_INSERTED_KEY_COUNT);
 
     idleTimer.cancel();
-    if (unflushedBytes > context.settings().inlineBytes() && !cache.getDirtySlots().isEmpty()) {
+    // A flush also shrinks a table whose keys were deleted before any flush had them.
+    if ((unflushedBytes > context.settings().inlineBytes() && !cache.getDirtySlots().isEmpty())
+        || table.getSlotLimit() > Math.max(MIN_DELETED_KEY_COUNT, 3L * table.getKeyCount())) {
       idleTimer = context.loop().schedule(IDLE_NANOS, this::requestFlush);
     }
     if (ageTimer.equals(Cancellable.NONE)

@@ -20,6 +20,9 @@ import java.util.concurrent.CompletableFuture;
  * Step} of the {@link Conversions} describes the rest, so that no entry is rewritten.
  */
 public final class InPlaceMigration {
+  /** A copy of so many keys takes about a second, and checks every value. */
+  private static final long MAX_COPIED_KEY_COUNT = 1 << 16;
+
   private static final List<String> SUFFIXES =
       List.of("", CollectionColumn.NAME_SUFFIX, KeyedStore.VALUE_ROW_SUFFIX);
 
@@ -57,18 +60,22 @@ public final class InPlaceMigration {
    * entries changes or a conversion can fail. It may block.
    */
   public boolean isApplicable() {
-    return !parent.runs().getInheritedIndexes().isEmpty()
-        && parent.runs().getStatistics().runBytes() > target.getLog().getRunSettings().sweepBytes()
-        && mappings.stream().allMatch(this::canConvertOnLoad)
-        && sharing.isPossible(List.of(), target.getColumns());
+    boolean isLarge =
+        source.getKeyCount() > MAX_COPIED_KEY_COUNT
+            || parent.runs().getStatistics().runBytes()
+                > target.getLog().getRunSettings().sweepBytes();
+    if (!isLarge || !mappings.stream().allMatch(this::canConvertOnLoad)) {
+      return false;
+    }
+    source.getLog().flushKeys();
+    return sharing.isPossible(List.of(), target.getColumns());
   }
 
   /**
-   * Gives the new store all keys but the replicated ones. Returns empty if that store already has
-   * runs with other columns or schemas.
+   * Follows {@link #isApplicable}. Gives the new store all keys but the replicated ones. Returns
+   * empty if that store already has runs with other columns or schemas.
    */
   public Optional<CompletableFuture<Void>> tryShareRuns() {
-    source.getLog().flushKeys();
     List<Step> steps = new ArrayList<>(parent.conversions().getSteps());
     List<Change> changes = planChanges();
     if (!changes.isEmpty()) {

@@ -22,8 +22,6 @@ final class KeyEvictor {
   /** Changed entries of this fraction of the limit are flushed before any head is evicted. */
   private static final int ENTRY_FLUSH_DIVISOR = 12;
 
-  private static final int MIN_SHRINKING_SLOT_COUNT = 64;
-
   private final KeyedStore store;
   private final KeyCache cache;
   private final ColumnSet columns;
@@ -124,9 +122,13 @@ final class KeyEvictor {
    */
   boolean tryShrinkTable() {
     KeyTable table = store.getTable();
+    if (table.getKeyCount() == 0) {
+      store.getWriter().forgetRows();
+    }
     int slotLimit =
-        Math.max(MIN_SHRINKING_SLOT_COUNT, table.getKeyCount() + table.getKeyCount() / 4);
-    if (table.getSlotLimit() < 2 * slotLimit) {
+        Math.max(KeyTable.MIN_SHRINKING_SLOT_COUNT, table.getKeyCount() + table.getKeyCount() / 4);
+    boolean isUrgent = table.computeUnusedBytes() > 0 && memory.isScarce();
+    if (table.getSlotLimit() <= slotLimit || (table.getSlotLimit() < 2 * slotLimit && !isUrgent)) {
       return false;
     }
     List<Text> pinnedKeys = new ArrayList<>();
@@ -144,11 +146,11 @@ final class KeyEvictor {
     return true;
   }
 
-  /** Sweeps the slots at most once. */
+  /** Sweeps the slots at most once. It expects a flush to free the table's unused arrays. */
   private void evictKeys(long targetBytes) {
     int slotLimit = store.getTable().getSlotLimit();
     for (int remaining = slotLimit;
-        remaining > 0 && store.getUsedBytes() > targetBytes;
+        remaining > 0 && store.getUsedBytes() - store.getTable().computeUnusedBytes() > targetBytes;
         remaining--) {
       int slot = nextSlot % slotLimit;
       nextSlot = slot + 1;

@@ -17,6 +17,7 @@ final class KeyTable {
   static final int KEY_WORD_COUNT = 2;
 
   static final int MAX_INLINE_LENGTH = 15;
+  static final int MIN_SHRINKING_SLOT_COUNT = 64;
   private static final int TAG_SHIFT = 56;
   private static final long LONG_KEY_TAG = 0xFFL << TAG_SHIFT;
   private static final int INITIAL_CAPACITY = 16;
@@ -43,6 +44,7 @@ final class KeyTable {
   private int keyCount;
   private int longKeyCount;
   private long insertionCount;
+  private long accountedBytes;
   private int firstFreeSlot = -1;
 
   KeyTable(int rowLength, MemoryAccount memory, SplittableRandom random) {
@@ -59,6 +61,16 @@ final class KeyTable {
 
   long getInsertionCount() {
     return insertionCount;
+  }
+
+  /**
+   * Returns by how much the arrays exceed the needs of the keys. Only {@link #trimSlots} frees it.
+   */
+  long computeUnusedBytes() {
+    long arrayBytes = (long) Long.BYTES * rows.length + (long) Integer.BYTES * index.length;
+    return slotLimit <= MIN_SHRINKING_SLOT_COUNT * 2
+        ? 0
+        : Math.max(0, arrayBytes - estimateKeyBytes());
   }
 
   boolean hasLongKeys() {
@@ -177,7 +189,7 @@ final class KeyTable {
       }
     }
     index[gap] = 0;
-    memory.addBytes(-estimateBytes(longKeys.get(slot)));
+    memory.addBytes(-SlotArray.estimateBytes(longKeys.get(slot)));
     longKeyCount -= longKeys.get(slot) == null ? 0 : 1;
     longKeys.set(slot, null);
     int row = getRowOffset(slot);
@@ -185,6 +197,7 @@ final class KeyTable {
     rows[row] = firstFreeSlot;
     firstFreeSlot = slot;
     keyCount--;
+    updateAccount();
   }
 
   /** Returns a view of the key that is valid until the next call. */
@@ -229,7 +242,8 @@ final class KeyTable {
     keyCount++;
     insertionCount++;
     longKeyCount += longKey == null ? 0 : 1;
-    memory.addBytes(estimateBytes(longKey));
+    memory.addBytes(SlotArray.estimateBytes(longKey));
+    updateAccount();
     return slot;
   }
 
@@ -245,6 +259,7 @@ final class KeyTable {
         firstFreeSlot = slot;
       }
     }
+    updateAccount();
   }
 
   private void resize(int capacity) {
@@ -273,9 +288,15 @@ final class KeyTable {
     index[position] = (hash & ~mask) | (slot + 1);
   }
 
+  private void updateAccount() {
+    long byteCount = estimateKeyBytes() + computeUnusedBytes();
+    memory.addBytes(byteCount - accountedBytes);
+    accountedBytes = byteCount;
+  }
+
   // The array of rows is up to a fifth empty. The rest is a margin for its copy while it grows.
-  private long estimateBytes(byte @Nullable [] longKey) {
-    return 3L * Long.BYTES * rowLength / 2 + SLOT_OVERHEAD_BYTES + SlotArray.estimateBytes(longKey);
+  private long estimateKeyBytes() {
+    return keyCount * (3L * Long.BYTES * rowLength / 2 + SLOT_OVERHEAD_BYTES);
   }
 
   private int hashSlot(int slot) {

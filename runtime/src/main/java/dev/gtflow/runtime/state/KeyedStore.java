@@ -453,7 +453,8 @@ public final class KeyedStore {
     table = new KeyTable(rowLength, account, random);
     prefetcher = new KeyPrefetcher(this, table, columns);
 
-    writer = new SectionWriter(table, columns, new RowDeltas(table), cache, random.nextLong());
+    writer =
+        new SectionWriter(table, columns, new RowDeltas(table, account), cache, random.nextLong());
     reader = new SectionReader(this, table, columns);
   }
 

@@ -24,6 +24,10 @@ final class MemoryAccount {
     return reportedBytes;
   }
 
+  boolean isNodeMemoryScarce() {
+    return memory.isScarce();
+  }
+
   boolean isNodeUnderPressure() {
     return memory.getUsedBytes() > memory.getLimitBytes() / 4;
   }

@@ -17,6 +17,7 @@ final class RowDeltas {
   private static final int MAX_RETAINED_WORD_COUNT = 1 << 21;
 
   private final KeyTable table;
+  private final MemoryAccount account;
   private final int fieldCount;
   private long[] copies = new long[0];
   private int copiesLength;
@@ -24,13 +25,17 @@ final class RowDeltas {
   /** All slots below this are saved. */
   private int savedPrefixLength;
 
+  /** Whether only the selected rows are saved, until the next {@link #clear}. */
+  private boolean isSparse;
+
   private SlotSet savedSlots = new SlotSet();
 
   /** For each saved slot, the index of its fields in {@link #copies}. */
   private int[] copyOffsets = new int[0];
 
-  RowDeltas(KeyTable table) {
+  RowDeltas(KeyTable table, MemoryAccount account) {
     this.table = table;
+    this.account = account;
     fieldCount = table.getRowOffset(1) - KeyTable.KEY_WORD_COUNT;
   }
 
@@ -41,13 +46,19 @@ final class RowDeltas {
     }
   }
 
-  /** Drops the copies if there are many. All changes must have been written. */
+  /**
+   * Drops the copies if there are many, or memory is scarce. All changes must have been written.
+   */
   void trim() {
-    if (copies.length > 2 * MAX_RETAINED_WORD_COUNT) {
-      long[] reused = copiesLength < copies.length / 4 ? new long[0] : copies;
+    if (copies.length > 2 * MAX_RETAINED_WORD_COUNT || account.isNodeMemoryScarce()) {
+      // A buffer that an idle task keeps must be a small part of its state.
+      boolean isReused =
+          copiesLength >= copies.length / 4
+              && (long) Long.BYTES * copies.length <= account.getUsedBytes() / 8;
+      long[] reused = isReused ? copies : new long[0];
       int[] reusedOffsets = copyOffsets;
       clear();
-      copies = reused;
+      setCopies(reused);
       copyOffsets = reusedOffsets;
     }
   }
@@ -55,10 +66,11 @@ final class RowDeltas {
   /** Drops all copies. All changes must have been written. */
   void clear() {
     savedSlots = new SlotSet();
-    copies = new long[0];
+    setCopies(new long[0]);
     copyOffsets = new int[0];
     copiesLength = 0;
     savedPrefixLength = 0;
+    isSparse = account.isNodeMemoryScarce();
   }
 
   void markCheckpointed(int slot) {
@@ -70,11 +82,13 @@ final class RowDeltas {
   /** Copies a small table in the order of its slots, in which checkpoints read it. */
   private void saveMissingRow(int slot) {
     boolean isSmall = (long) table.getSlotLimit() * fieldCount <= MAX_RETAINED_WORD_COUNT;
-    if (isSmall) {
+
+    if (isSmall && !isSparse) {
       while (savedPrefixLength <= slot) {
         appendCopy(savedPrefixLength++);
       }
     } else {
+      isSparse = true;
       appendCopy(slot);
     }
   }
@@ -84,7 +98,7 @@ final class RowDeltas {
       copyOffsets = Arrays.copyOf(copyOffsets, table.rows.length / table.getRowOffset(1));
     }
     if (copiesLength + fieldCount > copies.length) {
-      copies = Arrays.copyOf(copies, copiesLength + copiesLength / 2 + fieldCount);
+      setCopies(Arrays.copyOf(copies, copiesLength + copiesLength / 2 + fieldCount));
     }
 
     copyOffsets[slot] = copiesLength;
@@ -154,5 +168,10 @@ final class RowDeltas {
 
   private int getFieldOffset(int slot) {
     return table.getRowOffset(slot) + KeyTable.KEY_WORD_COUNT;
+  }
+
+  private void setCopies(long[] next) {
+    account.addBytes((long) Long.BYTES * (next.length - copies.length));
+    copies = next;
   }
 }

@@ -251,7 +251,9 @@ public final class StateLog implements CheckpointParticipant {
   /** Evicts keys, or requests a flush, if the node is short of memory. No key may be active. */
   public void limitMemory() {
     if (!evictor.tryFreeMemory(getKeyBytes())
-        && (!cache.getDirtySlots().isEmpty() || store.getWriter().hasChanges())) {
+        && (!cache.getDirtySlots().isEmpty()
+            || store.getWriter().hasChanges()
+            || store.getTable().computeUnusedBytes() > 0)) {
       schedule.requestFlush();
     }
     if (memory.isExhausted() && getRuns().tryDropRecentPages()) {

@@ -203,6 +203,9 @@ class StateLayoutTest {
     store.open();
     store.selectKey(new byte[9], 0, 9);
     totals.set(new Totals("user12345", "product12", 100, 100_000));
+    // That version did not count the row's copy for the next checkpoint either.
+    store.getLog().discardChanges();
+    store.getWriter().forgetRows();
 
     assertThat(store.getUsedBytes()).isBetween(72L, 129L);
   }

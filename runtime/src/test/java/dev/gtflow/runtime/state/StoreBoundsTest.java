@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
+import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.protocol.admin.StageState;
 import dev.gtflow.runtime.run.RunStatistics;
@@ -16,6 +17,10 @@ import org.junit.jupiter.api.Test;
 
 /** Checks the bounds on a store's writes, reads and memory. */
 class StoreBoundsTest {
+  private enum Field {
+    FIRST
+  }
+
   private static final String KILOBYTE = "x".repeat(1000);
   private static final RunSettings SMALL_INLINE_RUNS = RunSettings.DEFAULT.withInlineBytes(1024);
 
@@ -167,6 +172,29 @@ class StoreBoundsTest {
     assertThat(first.accessCount()).isEqualTo(4);
     assertThat(first.missCount()).as("the key and the task's shared key").isEqualTo(2);
     assertThat(first.readCount()).isPositive();
+  }
+
+  @Test
+  void theArraysOfDeletedKeysCountUntilAnIdleFlushFreesThem() {
+    int fieldCount = 100;
+    int keyCount = 10_000;
+    SimulatedTask<RowState<Field>> task =
+        new SimulatedTask<>(
+            1 << 30, RunSettings.DEFAULT, store -> store.createRowState("row", fieldCount));
+    long rowBytes = (long) Long.BYTES * fieldCount * keyCount;
+    for (long value : new long[] {1, 0}) {
+      for (int index = 0; index < keyCount; index++) {
+        task.selectKey("key" + index);
+        task.states.set(Field.FIRST, value);
+      }
+      task.writeCheckpoint();
+      assertThat(task.store.getUsedBytes())
+          .as("the rows and their copies")
+          .isGreaterThan(2 * rowBytes);
+    }
+    task.runFor(Duration.ofSeconds(3));
+    assertThat(task.store.getUsedBytes()).isLessThan(10_000);
+    assertThat(task.store.getTable().rows.length).isLessThan(10_000);
   }
 
   private static SimulatedTask<ValueState<String>> createValueTask(long limitBytes) {
