@@ -72,7 +72,7 @@ check_mutation relay_ignores_lost_records OpenRequests \
 check_mutation relay_resends_stored_records OpenRequests \
   'Math.max(start.value(), storedEnd)' 'start.value()'
 check_mutation relay_forwards_before_durable RelayOutbox \
-  'added.values().removeIf(List::isEmpty);' 'added.values().removeIf(List::isEmpty); forwardBatches(Map.copyOf(added), false); added.clear();'
+  'Runnable finishEmptyRequests =' 'forwardBatches.run(); Runnable finishEmptyRequests ='
 check_mutation relay_answers_before_durable RelayBuffer \
   'Cancellable wait =' 'action.run(); Cancellable wait ='
 check_mutation sink_exposes_before_durable SinkPartition \
@@ -93,6 +93,30 @@ check_mutation merge_keeps_highest_producer_position ProducerImport \
   '.min(Comparator' '.max(Comparator'
 check_mutation merge_omits_producer_subranges ProducerImport \
   'InheritedPositions(subranges,' 'InheritedPositions(List.of(),'
+
+options=(--jobs CHANNEL_TYPES --faults RANGE_CHANGES)
+check_mutation producer_resends_what_a_child_inherited ProducerSequence \
+  '    stored.addResponse(stream.range, grant);' ''
+check_mutation relay_resends_what_a_child_inherited RelayQueues \
+  'each.sequence() >= stored.getValue(each.routingHash()).sequence()' 'true'
+check_mutation relay_drops_a_replaced_queue RelayQueues \
+  'discarded.forEach(queue -> records.addAll(queue.listRecords()));' ''
+check_mutation reader_begins_children_early GenerationScan \
+  'blockedHashes.hasValue(range, isBlocked -> isBlocked)' 'false'
+check_mutation closed_parent_is_final_at_once SinkReadService \
+  'private boolean isFinal;' 'private boolean isFinal = true;'
+check_mutation cursor_keeps_finished_partitions ReadPositions \
+  'if (!isImplied) {' 'if (true) {'
+check_mutation mixed_partition_has_two_readers PartitionSelection \
+  'return selectedHashes.getValue((int) range.start());' 'return selectedHashes.hasValue(range, isSelected -> isSelected);'
+check_mutation child_omits_bookmarks BookmarkPlugin \
+  '.limit(1)' '.limit(0)'
+check_mutation sealed_range_with_records_is_deleted SealedTask \
+  'partition.getHistory().getDeletedOffset() >= partition.getCommittedOffset()' 'true'
+check_mutation shared_runs_are_trimmed SharedRunTrimmer \
+  'answer.join().firstIndexes().getOrDefault(id, Long.MAX_VALUE)' 'Long.MAX_VALUE'
+check_mutation backup_omits_sealed_logs JobCutter \
+  'return job.listTasksWithLogs().stream()' 'return job.listTasks().stream()'
 
 options=(--jobs GENERATED)
 check_mutation failed_invocation_keeps_state DeadLetterGuard \
@@ -179,7 +203,22 @@ check_mutation checkpoint_in_batch_skips_its_rest SourceReceiver \
 check_mutation stream_checksum_is_ignored StreamVerifier \
   'actualChecksum != storedChecksum' 'false'
 check_mutation token_coverage_is_ignored ProducerSequence \
-  'storedSequence < sequence' 'false'
+  'storedSequence < piece.value()' 'false'
+
+# No seed's reader falls behind the retention, trims, or continues in a restored job.
+run_seeds() {
+  mvn -B -q -Dquick -pl simulation -am test -Dtest='RangeReaderTest,RangeLeftoverTest' -Dsurefire.failIfNoSpecifiedTests=false
+}
+check_mutation deleted_range_hides_a_gap ReadPositions \
+  'offset != ReadRequest.EARLIEST && offset < deleted.endOffset()' 'false'
+check_mutation rewound_cursor_keeps_children Frontier \
+  'if (!isBlocked) {' 'if (true) {'
+check_mutation trim_ignores_other_readers SinkTrimmer \
+  'ownership.isOwner(entry.getValue())' 'true'
+check_mutation restored_cursor_trusts_empty_children RestoredCursors \
+  'if (cursor.offsets().getOrDefault(task, 0L) > 0) {' 'if (true) {'
+check_mutation keys_change_readers_silently GenerationScan \
+  'if (isHandoff) {' 'if (false) {'
 
 # Epochs and retransmissions hide these from a cluster's seeds.
 run_seeds() {

@@ -155,6 +155,7 @@ public final class AsyncReader {
     return Optional.of(
         requireNonNull(conversion)
             .createBatch(partition.task, chunk)
+            .withInitialPartition(partition.initialPartition)
             .withLegacyEndOffset(history.findLegacyEndOffset(partition.task)));
   }
 
@@ -340,7 +341,7 @@ public final class AsyncReader {
       return;
     }
     List<PartitionFetch> started = new ArrayList<>();
-    scan.readyRanges.forEach((task, range) -> started.add(new PartitionFetch(task, range)));
+    scan.readyRanges.forEach((task, range) -> started.add(new PartitionFetch(routes, task, range)));
     unfinishedPartitions.addAll(started);
     if (!scan.handoffs.isEmpty()
         && unfinishedPartitions.stream().allMatch(partition -> isRouted(partition.task))) {

@@ -1,5 +1,7 @@
 package dev.gtflow.client;
 
+import dev.gtflow.api.codec.Partitioner;
+import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.read.EncodedChunk;
@@ -18,6 +20,7 @@ final class PartitionFetch {
 
   final TaskId task;
   final HashRange range;
+  final int initialPartition;
   final Deque<EncodedChunk> chunks = new ArrayDeque<>();
 
   /** Where the reader stops: a final end, or a confirmed one if it does not follow. */
@@ -29,9 +32,12 @@ final class PartitionFetch {
   int fetchBytes = INITIAL_FETCH_BYTES;
   CompletableFuture<?> call = CompletableFuture.completedFuture(null);
 
-  PartitionFetch(TaskId task, HashRange range) {
+  PartitionFetch(RouteWatcher routes, TaskId task, HashRange range) {
     this.task = task;
     this.range = range;
+    initialPartition =
+        Partitioner.selectPartition(
+            (int) range.start(), routes.getLayout(task.groupId()).initialPartitionCount());
   }
 
   /** Takes a response, and resolves an offset at {@link ReadRequest#EARLIEST} if it can. */

@@ -31,6 +31,8 @@ import java.util.List;
  * @param schema the sink's current one, also for records from before a migration
  * @param history the migrations that led to {@code schema}
  * @param legacyEndOffset the records before this offset are from release 0.1.0 or earlier
+ * @param initialPartition the partition that had this one's first hash before any split or merge. A
+ *     key keeps it, unless a merge crosses the boundary of two
  */
 public record SinkBatch(
     int groupId,
@@ -40,7 +42,8 @@ public record SinkBatch(
     Bytes records,
     Schema schema,
     SchemaHistory history,
-    long legacyEndOffset) {
+    long legacyEndOffset,
+    int initialPartition) {
   private static final JsonFactory JSON = new JsonFactory();
 
   public SinkBatch(
@@ -57,6 +60,27 @@ public record SinkBatch(
       Schema schema,
       SchemaHistory history) {
     this(groupId, partition, firstOffset, recordCount, records, schema, history, 0);
+  }
+
+  public SinkBatch(
+      int groupId,
+      int partition,
+      long firstOffset,
+      int recordCount,
+      Bytes records,
+      Schema schema,
+      SchemaHistory history,
+      long legacyEndOffset) {
+    this(
+        groupId,
+        partition,
+        firstOffset,
+        recordCount,
+        records,
+        schema,
+        history,
+        legacyEndOffset,
+        partition);
   }
 
   /**
@@ -149,7 +173,8 @@ public record SinkBatch(
         records.slice(0, length),
         schema,
         history,
-        legacyEndOffset);
+        legacyEndOffset,
+        initialPartition);
   }
 
   public SinkBatch removePrefix(SinkBatch prefix) {
@@ -162,12 +187,34 @@ public record SinkBatch(
         records.slice(length, records.length() - length),
         schema,
         history,
-        legacyEndOffset);
+        legacyEndOffset,
+        initialPartition);
   }
 
   SinkBatch withLegacyEndOffset(long offset) {
     return new SinkBatch(
-        groupId, partition, firstOffset, recordCount, records, schema, history, offset);
+        groupId,
+        partition,
+        firstOffset,
+        recordCount,
+        records,
+        schema,
+        history,
+        offset,
+        initialPartition);
+  }
+
+  SinkBatch withInitialPartition(int number) {
+    return new SinkBatch(
+        groupId,
+        partition,
+        firstOffset,
+        recordCount,
+        records,
+        schema,
+        history,
+        legacyEndOffset,
+        number);
   }
 
   /**

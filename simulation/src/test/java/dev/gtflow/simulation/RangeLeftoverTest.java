@@ -9,8 +9,10 @@ import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.client.AsyncReader;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
+import dev.gtflow.client.backup.BackupRepository;
 import dev.gtflow.client.producer.ProducerIds;
 import dev.gtflow.client.route.RouteWatcher;
+import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.range.RangeLayout;
@@ -48,6 +50,37 @@ class RangeLeftoverTest {
   @Tag("slow")
   void sizesStayBoundedThroughAThousandChanges() {
     checkSizes(1_000);
+  }
+
+  @Test
+  @Tag("slow")
+  void keepsTheRecordsOfAThousandRangesThroughAFailoverAndARestore() {
+    RangeTestJob job = new RangeTestJob(4, Map.of());
+    AsyncProducer producer = job.job.openProducer(RangeTestJob.SOURCE);
+    applyChanges(job, 1_000, () -> job.sendLines(producer));
+    job.waitForLayout(layout -> layout.changes().isEmpty());
+    String ownerId =
+        job.cluster
+            .findController()
+            .orElseThrow()
+            .getView()
+            .findAssignment(job.getJob().getSealedLogTask())
+            .orElseThrow()
+            .nodeId();
+    job.cluster.getNodes().stream()
+        .filter(node -> node.getView().getLocalNodeId().equals(ownerId))
+        .toList()
+        .forEach(SimulatedNode::restartProcess);
+
+    assertCounts(job.readToEnd(ReaderOptions.TO_END).records(), 1, 1_000);
+    BackupRepository repository = new BackupRepository(new MemoryStore());
+    job.await(job.cluster.startBackupClient(repository).backUpJob(RangeTestJob.NAME));
+    job.await(job.job.startChange(ChangeJob.Action.DELETE));
+    job.await(
+        job.cluster
+            .startBackupClient(repository)
+            .restoreJob(Optional.empty(), RangeTestJob.NAME, false));
+    assertCounts(job.readToEnd(ReaderOptions.TO_END).records(), 1, 1_000);
   }
 
   @Test

@@ -1,10 +1,12 @@
 package dev.gtflow.simulation;
 
 import static dev.gtflow.simulation.RangeTestJob.assertCounts;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.client.AsyncReader;
 import dev.gtflow.client.Cursor;
@@ -77,6 +79,21 @@ class RangeReaderTest {
       assertThat(job.readFrom(reader.getCursorBefore(rest)).records())
           .containsExactlyInAnyOrderElementsOf(
               rest.stream().flatMap(batch -> batch.decode(Codecs.STRING).stream()).toList());
+    }
+  }
+
+  @Test
+  void keysKeepTheirInitialPartitionThroughSplits() {
+    job.splitRange(1);
+    job.splitRange(0);
+    job.sendLines(producer);
+    AsyncReader reader = job.job.followSink(RangeTestJob.SINK);
+
+    for (int count = 0; count < 4; count++) {
+      SinkBatch batch = job.await(reader.readNext()).orElseThrow();
+      byte[] key = batch.decode(Codecs.STRING).get(0).replaceAll(",.*", "").getBytes(UTF_8);
+      assertThat(batch.initialPartition())
+          .isEqualTo(Partitioner.computePartition(key, 0, key.length, 2));
     }
   }
 

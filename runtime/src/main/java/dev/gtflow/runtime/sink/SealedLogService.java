@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -38,6 +39,7 @@ final class SealedLogService implements TaskComponent {
   private final Map<TaskId, SealedTask> tasks = new TreeMap<>();
   private final Deque<SealedTask> unrestoredTasks = new ArrayDeque<>();
   private int replayCount;
+  private Optional<String> stallCause = Optional.empty();
 
   SealedLogService(
       NodeServices services, TaskContext context, SinkSettings settings, RangeCatalog catalog) {
@@ -56,6 +58,11 @@ final class SealedLogService implements TaskComponent {
   public CompletableFuture<Void> finishRestore() {
     pollMetadata();
     return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public Optional<String> getStallCause() {
+    return stallCause;
   }
 
   @Override
@@ -98,6 +105,8 @@ final class SealedLogService implements TaskComponent {
       }
     }
     job.listSealedTasks().forEach(id -> addTask(id, job.findSealedRange(id).orElseThrow()));
+    stallCause =
+        tasks.values().stream().flatMap(task -> task.findRestoreFailure().stream()).findFirst();
     if (isSettled(job)) {
       tasks.values().forEach(SealedTask::maintainLogs);
     }

@@ -19,8 +19,11 @@ import dev.gtflow.runtime.node.TaskErrors;
 import dev.gtflow.runtime.task.LogOwner;
 import dev.gtflow.runtime.task.TaskContext;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -54,6 +57,11 @@ final class SealedTask implements LogOwner {
   private final CheckpointReplay replay = new CheckpointReplay(participants, name -> true);
   private final CompletableFuture<Void> restored = new CompletableFuture<>();
   private final long startNanos;
+
+  /** The reads of a deleted log never complete. */
+  private final Set<CompletableFuture<?>> pendingCalls = new LinkedHashSet<>();
+
+  private Optional<String> restoreFailure = Optional.empty();
   private State state = State.RESTORING;
   private @Nullable TaskLog checkpointLog;
   private @Nullable Checkpointer checkpointer;
@@ -83,9 +91,11 @@ final class SealedTask implements LogOwner {
         openLog(new LogId(id, LogId.Kind.CHECKPOINT)).thenCompose(this::replayLog),
         (unused, failure) -> {
           if (failure != null) {
-            restored.completeExceptionally(
+            RequestException cause =
                 TaskErrors.createUnavailableError(
-                    id, "has an unreadable log: " + RequestException.from(failure).getMessage()));
+                    id, "has an unreadable log: " + RequestException.from(failure).getMessage());
+            restoreFailure = Optional.of(String.valueOf(cause.getMessage()));
+            restored.completeExceptionally(cause);
           } else if (state == State.RESTORING) {
             Futures.reportFailure(sinks.finishRestore());
             sinks.onFinalCheckpoint();
@@ -98,7 +108,23 @@ final class SealedTask implements LogOwner {
   }
 
   <R> CompletableFuture<R> callSinks(Function<TaskSinks, CompletableFuture<R>> request) {
-    return restored.thenCompose(unused -> request.apply(sinks));
+    CompletableFuture<R> result = new CompletableFuture<>();
+    pendingCalls.add(result);
+    Futures.onCompletion(
+        restored.thenCompose(unused -> request.apply(sinks)),
+        (response, failure) -> {
+          pendingCalls.remove(result);
+          if (failure == null) {
+            result.complete(response);
+          } else {
+            result.completeExceptionally(failure);
+          }
+        });
+    return result;
+  }
+
+  Optional<String> findRestoreFailure() {
+    return restoreFailure;
   }
 
   void applyRetention(String sinkName, long cutoffMillis) {
@@ -133,7 +159,9 @@ final class SealedTask implements LogOwner {
 
   void close() {
     state = State.CLOSED;
-    restored.completeExceptionally(TaskErrors.createUnavailableError(id, "was deleted"));
+    RequestException failure = TaskErrors.createUnavailableError(id, "was deleted");
+    restored.completeExceptionally(failure);
+    List.copyOf(pendingCalls).forEach(call -> call.completeExceptionally(failure));
     context.executeOnMainLoop(() -> files.removeTask(id));
   }
 

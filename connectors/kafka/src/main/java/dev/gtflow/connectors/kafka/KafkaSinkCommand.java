@@ -62,7 +62,7 @@ final class KafkaSinkCommand extends SinkCommand {
   @Option(
       names = "--spread-unkeyed",
       description =
-          "Writes records without a key to one Kafka partition for each sink partition. A repartitioning of the job then breaks each key's order.")
+          "Writes records without a key to one Kafka partition for each initial sink partition. A merge of two of those breaks their keys' order.")
   private boolean spreadsUnkeyedRecords;
 
   @Override
@@ -143,7 +143,7 @@ final class KafkaSinkCommand extends SinkCommand {
   private Stream<ProducerRecord<String, byte[]>> convertBatch(
       SinkBatch batch, TopicDescription topic) {
     int unkeyedPartition =
-        spreadsUnkeyedRecords ? batch.partition() % topic.partitions().size() : 0;
+        spreadsUnkeyedRecords ? batch.initialPartition() % topic.partitions().size() : 0;
     return batch.toJson().stream()
         .map(
             json -> {
