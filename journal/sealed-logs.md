@@ -45,7 +45,7 @@ The rest of the growth is in the digits of partition numbers and offsets. The fi
 
 ## What remains
 
-- A sink without a retention keeps every range that has a record. 1,000 changes left 1,089 ranges, with a log each and a layout of 13 kB, which each client gets with every change of the routes.
+- A sink without a retention keeps every range that has a record. 1,000 changes left 1,089 ranges, with a log each and a layout of 13 kB, which each reader gets with every change of the routes. Producers get only the range maps.
   After a restart of their owner, reading them all took 2.2 s of simulated time. Appending small ranges to their neighbors' logs would bound that.
 - One node serves all of a job's history. The derived assignment would work with several partitions, chosen by the range's first hash.
 - A generation without records still has its plan in the job's definition.

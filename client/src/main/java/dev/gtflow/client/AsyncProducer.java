@@ -38,7 +38,7 @@ public final class AsyncProducer extends PartitioningProducer {
       String sourceName,
       ProducerOptions options,
       long epoch) {
-    this(connection.watchRoutes(jobName), sourceName, options, epoch);
+    this(connection.watchProducerRoutes(jobName), sourceName, options, epoch);
   }
 
   private AsyncProducer(

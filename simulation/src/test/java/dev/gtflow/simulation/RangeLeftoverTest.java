@@ -111,6 +111,25 @@ class RangeLeftoverTest {
   }
 
   @Test
+  void producersGetOneRouteUpdateForASplit() {
+    RangeTestJob job = new RangeTestJob(2, Map.of());
+    RouteWatcher routes =
+        job.cluster
+            .connect(job.cluster.startClient(Permission.PRODUCE))
+            .watchProducerRoutes(RangeTestJob.NAME);
+    int groupId = job.job.getPlan().getChainOf(RangeTestJob.SINK).groupId();
+    List<RangeLayout> layouts = new ArrayList<>();
+    routes.addListener(() -> layouts.add(routes.getLayout(groupId)));
+    job.sendLines(job.job.openProducer(RangeTestJob.SOURCE));
+
+    job.splitRange(0);
+    job.waitForLayout(layout -> !layout.sealedRanges().isEmpty());
+    job.simulator.runFor(Duration.ofMillis(200));
+
+    assertThat(layouts).extracting(layout -> layout.map().version()).containsExactly(0L, 1L);
+  }
+
+  @Test
   void otherKeysContinueWhileAParentDelaysItsChildren() {
     RangeTestJob job = new RangeTestJob(2, Map.of());
     AsyncProducer producer = job.job.openProducer(RangeTestJob.SOURCE);

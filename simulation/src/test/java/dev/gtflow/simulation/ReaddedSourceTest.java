@@ -24,6 +24,7 @@ import dev.gtflow.server.relay.RelayClient;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import dev.gtflow.testsupport.KnownIssue;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +56,20 @@ class ReaddedSourceTest {
       stopJobAndReaddSource();
       waitFor(job.startChange(ChangeJob.Action.RESUME));
     }
+  }
+
+  @Test
+  void migrationsLeaveOneTaskForAllEarlierGenerations() {
+    for (int count = 0; count < 34; count++) {
+      waitFor(job.startUpgradeWithDataLoss(Map.of("source", count % 2 == 0 ? "other" : "in")));
+    }
+
+    simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(job.getSummary().systemTasks())
+        .extracting(task -> task.stages().get(0))
+        .containsOnlyOnce("(sealed logs)")
+        .doesNotContain("(retired)");
   }
 
   @Test

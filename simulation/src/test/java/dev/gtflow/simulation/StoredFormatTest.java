@@ -162,6 +162,7 @@ class StoredFormatTest {
         routes
             .listTasks(routes.getSink(Sink.LEDGER.getName()).generations().get(0).groupId())
             .get(0);
+    assertThat(routes.getLayout(retiredTask.groupId()).isSealed()).isTrue();
     FindOffset request =
         new FindOffset(retiredTask, Sink.LEDGER.getName(), simulator.getWallClockMillis());
 

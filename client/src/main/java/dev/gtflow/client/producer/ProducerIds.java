@@ -36,8 +36,7 @@ import java.util.stream.Collectors;
 public record ProducerIds(RouteWatcher routes, JobEndpoints.Endpoint source) {
   /** Returns the relay task that numbers the records of an HTTP producer. */
   public TaskId selectRelay(String producerId) {
-    int partition =
-        Math.floorMod(producerId.hashCode(), routes.countTasks(JobDefinition.RELAY_GROUP_ID));
+    int partition = Math.floorMod(producerId.hashCode(), routes.getRelayCount());
     return new TaskId(routes.getJobId(), JobDefinition.RELAY_GROUP_ID, partition);
   }
 

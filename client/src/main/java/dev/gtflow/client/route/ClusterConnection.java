@@ -14,6 +14,7 @@ import dev.gtflow.protocol.route.MoveAnnouncement;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.WireReader;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -24,11 +25,13 @@ import java.util.random.RandomGenerator;
  * Messenger}, and use it on the main loop only.
  */
 public final class ClusterConnection {
+  private record Subject(String jobName, boolean isForProducers) {}
+
   private final EventLoop loop;
   private final Messenger messenger;
   private final ServerDirectory directory;
   private final RandomGenerator random;
-  private final Map<String, RouteWatcher> watchers = new HashMap<>();
+  private final Map<Subject, RouteWatcher> watchers = new LinkedHashMap<>();
   private final Map<Long, Consumer<ProduceStatus>> statusListeners = new HashMap<>();
   private long staleEpochRejectionCount;
 
@@ -86,8 +89,18 @@ public final class ClusterConnection {
 
   /** Returns the shared watcher of a job's routes. It runs while it has listeners. */
   public RouteWatcher watchRoutes(String jobName) {
+    return watchRoutes(new Subject(jobName, /* isForProducers= */ false));
+  }
+
+  /** Like {@link #watchRoutes(String)}, without the replaced tasks that only readers need. */
+  public RouteWatcher watchProducerRoutes(String jobName) {
+    return watchRoutes(new Subject(jobName, /* isForProducers= */ true));
+  }
+
+  private RouteWatcher watchRoutes(Subject subject) {
     watchers.values().removeIf(watcher -> !watcher.isReusable());
-    return watchers.computeIfAbsent(jobName, name -> new RouteWatcher(this, name));
+    return watchers.computeIfAbsent(
+        subject, unused -> new RouteWatcher(this, subject.jobName, subject.isForProducers));
   }
 
   /** Delivers the statuses that are addressed to one producer instance. */

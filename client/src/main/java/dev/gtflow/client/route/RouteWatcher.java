@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.api.internal.plan.JobOrigin;
 import dev.gtflow.client.cluster.ServerDirectory;
@@ -29,7 +30,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -60,6 +60,7 @@ public final class RouteWatcher {
   private final EventLoop loop;
   private final ServerDirectory directory;
   private final String jobName;
+  private final boolean isForProducers;
   private final OwnerMonitor ownerMonitor;
 
   private final Set<Runnable> listeners = new LinkedHashSet<>();
@@ -79,13 +80,14 @@ public final class RouteWatcher {
   private Set<Peer> ownerNodes = Set.of();
   private RouteVersion version = RouteVersion.NONE;
   private JobRoutes table = JobRoutes.EMPTY;
-  private Map<Integer, Integer> taskCounts = Map.of();
+  private int relayCount;
 
   private @Nullable ProxySelector proxySelector;
   private @Nullable JobEndpoints endpoints;
   private @Nullable RequestException failure;
 
-  public RouteWatcher(ClusterConnection connection, String jobName) {
+  public RouteWatcher(ClusterConnection connection, String jobName, boolean isForProducers) {
+    this.isForProducers = isForProducers;
     this.connection = connection;
     directory = connection.getDirectory();
     this.jobName = jobName;
@@ -232,14 +234,9 @@ public final class RouteWatcher {
     return getLayout(groupId).map();
   }
 
-  /** Returns the tasks of a sink's generation that may have records, parents before children. */
+  /** See {@link JobRoutes#collectReadableRanges}. */
   public NavigableMap<TaskId, HashRange> collectReadableRanges(int groupId) {
-    NavigableMap<TaskId, HashRange> ranges = new TreeMap<>();
-    getLayout(groupId)
-        .collectReadableRanges()
-        .forEach(
-            (partition, range) -> ranges.put(new TaskId(getJobId(), groupId, partition), range));
-    return ranges;
+    return table.collectReadableRanges(groupId);
   }
 
   /** Returns whether the task has finished, and its logs are deleted. */
@@ -257,11 +254,13 @@ public final class RouteWatcher {
         table.layouts().get(groupId), "the routes have no layout of this groupId");
   }
 
-  /** Returns the size of {@link #listTasks}. */
+  /** Returns the size of a range map, or 0 if the routes lack the group. */
   public int countTasks(int groupId) {
-    return hasLayout(groupId)
-        ? getRangeMap(groupId).entries().size()
-        : taskCounts.getOrDefault(groupId, 0);
+    return hasLayout(groupId) ? getRangeMap(groupId).entries().size() : 0;
+  }
+
+  public int getRelayCount() {
+    return relayCount;
   }
 
   /** See {@link JobRoutes#findOwner}. */
@@ -497,7 +496,7 @@ public final class RouteWatcher {
             .getMessenger()
             .call(
                 server,
-                new RouteRequest(jobName, version, waitMillis),
+                new RouteRequest(jobName, version, waitMillis, isForProducers),
                 RouteRequest.Response.class,
                 MILLISECONDS.toNanos(waitMillis) + RESPONSE_TIMEOUT_NANOS);
     // A future would swallow a listener's exception.
@@ -538,9 +537,7 @@ public final class RouteWatcher {
     }
     version = routes.version();
     table = routes;
-    taskCounts =
-        table.owners().keySet().stream()
-            .collect(Collectors.toMap(TaskId::groupId, task -> 1, Integer::sum));
+    relayCount = listTasks(JobDefinition.RELAY_GROUP_ID).size();
     ownerNodes =
         table.owners().values().stream().map(JobRoutes.Owner::address).collect(Collectors.toSet());
     endpoints = WireFormat.of(JobEndpoints.class).decode(routes.endpoints());

@@ -42,6 +42,19 @@ public record RangeLayout(
         Map.of());
   }
 
+  /** Returns only the range map, with a revision that rises only when that changes. */
+  public RangeLayout retainMap() {
+    return new RangeLayout(
+        map.version() + (isSealed ? 1 : 0),
+        initialPartitionCount,
+        map,
+        isSealed,
+        0,
+        List.of(),
+        Map.of(),
+        Map.of());
+  }
+
   /** Returns the ranges that have tasks: those of the map, then the others of each change. */
   public List<RangeMap.Entry> listTaskEntries() {
     return Stream.concat(

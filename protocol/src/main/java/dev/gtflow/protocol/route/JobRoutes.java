@@ -1,13 +1,18 @@
 package dev.gtflow.protocol.route;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.range.RangeLayout;
 import dev.gtflow.protocol.range.SealedRange;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +40,17 @@ public record JobRoutes(
         : layout.map().entries().stream()
             .map(entry -> new TaskId(version.jobId(), groupId, entry.partition()))
             .toList();
+  }
+
+  /** Returns the tasks of a sink's generation that may have records, parents before children. */
+  public NavigableMap<TaskId, HashRange> collectReadableRanges(int groupId) {
+    NavigableMap<TaskId, HashRange> ranges = new TreeMap<>();
+    requireNonNull(layouts.get(groupId))
+        .collectReadableRanges()
+        .forEach(
+            (partition, range) ->
+                ranges.put(new TaskId(version.jobId(), groupId, partition), range));
+    return ranges;
   }
 
   /** Returns the owner of a task, or that of a finished task's logs. */

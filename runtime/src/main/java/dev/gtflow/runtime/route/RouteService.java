@@ -8,6 +8,7 @@ import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.TaskAssignment;
+import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
@@ -59,12 +60,14 @@ public final class RouteService {
     }
   }
 
+  private record RoutesKey(long jobId, boolean isForProducers) {}
+
   private final EventLoop loop;
   private final Messenger messenger;
   private final ClusterView cluster;
   private final BooleanSupplier isViewCurrent;
   private final Set<Waiter> waiters = new LinkedHashSet<>();
-  private final Map<Long, JobRoutes> cachedRoutes = new HashMap<>();
+  private final Map<RoutesKey, JobRoutes> cachedRoutes = new HashMap<>();
 
   private final Map<Peer, Set<Long>> jobIdsByClient = new HashMap<>();
   private boolean isCheckScheduled;
@@ -141,7 +144,7 @@ public final class RouteService {
         && isViewCurrent.getAsBoolean()
         && cluster
             .findJob(waiter.request.jobName())
-            .map(job -> cachedRoutes.get(job.id()))
+            .map(job -> cachedRoutes.get(new RoutesKey(job.id(), waiter.request.isForProducers())))
             .filter(
                 routes -> known.isSameJob(routes.version()) && known.isNewerThan(routes.version()))
             .isPresent()) {
@@ -178,7 +181,9 @@ public final class RouteService {
     JobRoutes routes =
         (job == null || job.state() == JobState.DEPLOYING)
             ? null
-            : cachedRoutes.computeIfAbsent(job.id(), jobId -> createRoutes(job));
+            : cachedRoutes.computeIfAbsent(
+                new RoutesKey(job.id(), waiter.request.isForProducers()),
+                key -> createRoutes(key.isForProducers() ? retainMaps(job) : job));
     if (routes != null && routes.version().isNewerThan(waiter.request.knownVersion())) {
       sendRoutes(waiter, routes);
     } else if (!isViewCurrent.getAsBoolean()) {
@@ -220,6 +225,21 @@ public final class RouteService {
     waiters.remove(waiter);
     waiter.timeout.cancel();
     return waiter.response;
+  }
+
+  private static JobInfo retainMaps(JobInfo job) {
+    List<TaskGroup> groups =
+        job.groups().stream()
+            .filter(group -> group.kind() != TaskGroup.Kind.SEALED_LOGS)
+            .map(
+                group ->
+                    group
+                        .changedLayout()
+                        .map(RangeLayout::retainMap)
+                        .map(group::withLayout)
+                        .orElse(group))
+            .toList();
+    return job.withContent(job.state(), groups, job.definition());
   }
 
   private JobRoutes createRoutes(JobInfo job) {

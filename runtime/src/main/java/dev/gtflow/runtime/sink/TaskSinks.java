@@ -8,6 +8,7 @@ import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.runtime.node.NodeServices;
+import dev.gtflow.runtime.node.TaskErrors;
 import dev.gtflow.runtime.route.RouteService;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.runtime.task.LogOwner;
@@ -64,6 +65,12 @@ final class TaskSinks implements TaskComponent {
 
   SinkReadService getReadService(String name) {
     Sink sink = sinksByName.get(name);
+    if (sink == null
+        && JobDefinitions.decodeDefinition(job)
+            .isRemovedEndpoint(name, owner.getTaskId().groupId())) {
+      // The client's next routes tell it what became of the sink.
+      throw TaskErrors.createUnavailableError(owner.getTaskId(), "has lost sink \"" + name + "\"");
+    }
     if (sink == null) {
       throw new RequestException(ReadRequest.UNKNOWN_SINK, "the task has no sink \"" + name + "\"");
     }

@@ -69,7 +69,7 @@ class UnreachableOwnerTest {
           CopyJobCluster.TIMEOUT.toNanos());
     }
     cluster.simulator.runFor(Duration.ofSeconds(1));
-    RouteWatcher routes = new RouteWatcher(client.connection(), "job");
+    RouteWatcher routes = new RouteWatcher(client.connection(), "job", false);
     routes.addListener(() -> {});
     cluster.simulator.runFor(Duration.ofSeconds(3));
 
@@ -85,7 +85,7 @@ class UnreachableOwnerTest {
   /** A path that loses large packets carries a few small ones after each reconnection. */
   @Test
   void isolatedInputDoesNotEndASuspicion() {
-    RouteWatcher routes = new RouteWatcher(client.connection(), "job");
+    RouteWatcher routes = new RouteWatcher(client.connection(), "job", false);
     routes.addListener(() -> {});
     cluster.simulator.runFor(Duration.ofSeconds(3));
     Peer owner = disconnectOwner(0);

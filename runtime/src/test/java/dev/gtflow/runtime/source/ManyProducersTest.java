@@ -33,7 +33,7 @@ class ManyProducersTest {
   @ValueSource(longs = {1, 2})
   void forwardedRecordsArriveOnceAndInOrderThroughFaults(long seed) {
     openProducers(seed, PRODUCER_COUNT, 3);
-    Peer proxy = client.connection().watchRoutes("job").findProxy();
+    Peer proxy = client.connection().watchProducerRoutes("job").findProxy();
     Map<Boolean, List<SimulatedProcess>> nodes =
         IntStream.range(0, 3)
             .mapToObj(cluster::getOwner)
@@ -99,7 +99,7 @@ class ManyProducersTest {
   @Test
   void producersLeaveASilentProxyAndReturnToItLater() {
     openProducers(1, PRODUCER_COUNT, 3);
-    RouteWatcher routes = client.connection().watchRoutes("job");
+    RouteWatcher routes = client.connection().watchProducerRoutes("job");
     Peer homeServer = routes.findProxy();
     cluster.simulator.getNetwork().blockLink(client.process().getAddress(), homeServer);
     sendRounds(1);

@@ -73,9 +73,7 @@ final class ReconfigurationSteps {
   CompletableFuture<JobInfo> mixVersions(JobInfo job) {
     JobDefinition definition = JobDefinitions.decodeDefinition(job);
     Reconfiguration change = definition.reconfiguration().orElseThrow();
-    if (!definition.isReplacingTasks()
-        && hasKeyedChannel(job, definition.plan())
-        && canRetirePlan(definition, change.plan())) {
+    if (!definition.isReplacingTasks() && hasKeyedChannel(job, definition.plan())) {
       Reconfiguration replacing =
           change
               .withPlan(
@@ -202,15 +200,6 @@ final class ReconfigurationSteps {
         .forEach(group -> groups.add(job.findGroup(group.id()).orElse(group)));
     groups.addAll(job.groups());
     return job.withContent(JobState.IMPORTING, List.copyOf(groups), job.definition());
-  }
-
-  private boolean canRetirePlan(JobDefinition definition, ExecutionPlan newPlan) {
-    try {
-      TaskLimit.checkRetiredTasks(context.getCluster(), definition, newPlan);
-      return true;
-    } catch (RequestException e) {
-      return false;
-    }
   }
 
   private static boolean hasKeyedChannel(JobInfo job, ExecutionPlan plan) {

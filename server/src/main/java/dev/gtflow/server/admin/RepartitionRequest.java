@@ -65,7 +65,7 @@ final class RepartitionRequest {
           .beginResize(job, request.operationId(), resized.get())
           .thenApply(RepartitionRequest::requireSuccess);
     }
-    TaskLimit.checkRetiredTasks(context.getCluster(), definition, plan.get());
+
     TaskLimit.checkDefinitionSize(
         plan.get(),
         Stream.concat(definition.retiredPlans().stream(), Stream.of(definition.plan())).toList(),

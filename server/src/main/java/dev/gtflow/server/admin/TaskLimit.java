@@ -2,7 +2,6 @@ package dev.gtflow.server.admin;
 
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
-import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.control.metadata.JobTable;
 import dev.gtflow.control.metadata.StateLimits;
 import dev.gtflow.protocol.admin.AdminErrors;
@@ -27,9 +26,6 @@ final class TaskLimit {
 
   private static final int MAX_DEFINITION_BYTES = 1 << 20;
 
-  /** A job may retire this many plans even in a cluster that is at its limit of tasks. */
-  private static final int GUARANTEED_RETIRED_PLAN_COUNT = 32;
-
   private TaskLimit() {}
 
   static void checkDefinitionSize(
@@ -51,17 +47,6 @@ final class TaskLimit {
 
   static void checkPlanChange(ClusterView cluster, ExecutionPlan oldPlan, ExecutionPlan newPlan) {
     checkAddedTasks(cluster, newPlan.countTasks() - oldPlan.countTasks());
-  }
-
-  /** Refuses new tasks for {@code newPlan} if they do not fit beside the retired ones. */
-  static void checkRetiredTasks(
-      ClusterView cluster, JobDefinition definition, ExecutionPlan newPlan) {
-    if (definition.retiredPlans().size() >= GUARANTEED_RETIRED_PLAN_COUNT) {
-      ExecutionPlan oldPlan = definition.plan();
-      checkAddedTasks(
-          cluster,
-          newPlan.countTasks() + oldPlan.retainEndpoints().countTasks() - oldPlan.countTasks());
-    }
   }
 
   /** Refuses a repartitioning whose average task would be too large for every node. */

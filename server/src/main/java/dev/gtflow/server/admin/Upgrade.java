@@ -173,9 +173,7 @@ final class Upgrade {
             built -> {
               UpgradePlanner.Result plan = built.getValue();
               TaskLimit.checkPlanChange(context.getCluster(), oldDefinition.plan(), plan.plan());
-              if (plan.migration().isPresent()) {
-                TaskLimit.checkRetiredTasks(context.getCluster(), oldDefinition, plan.plan());
-              }
+
               return checkLosses(plan.losses())
                   .thenCompose(checked -> findConflicts(built.getKey(), jar, isOldJar))
                   .thenApply(conflicts -> new CheckedCode(plan, conflicts));

@@ -9,26 +9,17 @@ import dev.gtflow.api.Job;
 import dev.gtflow.api.Key;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
-import dev.gtflow.api.internal.plan.ExecutionPlan;
-import dev.gtflow.api.internal.plan.JobDefinition;
-import dev.gtflow.api.internal.plan.PlanOptions;
-import dev.gtflow.api.internal.plan.Planner;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.Output;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.UpgradeOptions;
-import dev.gtflow.protocol.cluster.ClusterView;
-import dev.gtflow.protocol.cluster.JobInfo;
-import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.simulator.Simulator;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 
 /** Upgrades of a job that numbers the lines of each key. */
@@ -64,43 +55,6 @@ class UpgradeLimitTest {
 
     cluster.awaitResult(cluster.sendLines("a,b"));
     assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("a", 34L));
-  }
-
-  @Test
-  void retiredTasksCountTowardTheLimitAfter32Plans() {
-    deployJob(Map.of());
-    ClusterView view = cluster.getNode("a").getControl().getClusterView();
-    JobInfo job = view.findJob(AdminCluster.JOB).orElseThrow();
-    JobDefinition deployed = JobDefinitions.decodeDefinition(job);
-    ExecutionPlan oldPlan = deployed.plan();
-    int partitionCount = 2304 - job.listTasks().size() + oldPlan.countTasks();
-    ExecutionPlan newPlan =
-        Planner.createPlan(oldPlan.graph(), PlanOptions.of(partitionCount, true));
-    IntConsumer check =
-        retiredCount ->
-            TaskLimit.checkRetiredTasks(
-                view,
-                new JobDefinition(
-                    deployed.formatVersion(),
-                    deployed.deploymentId(),
-                    oldPlan,
-                    Map.of(),
-                    Map.of(),
-                    deployed.artifact(),
-                    Collections.nCopies(retiredCount, oldPlan),
-                    Optional.empty(),
-                    List.of(),
-                    List.of(),
-                    deployed.sinkClock(),
-                    /* regroupingId= */ 0,
-                    0,
-                    0),
-                newPlan);
-
-    TaskLimit.checkPlanChange(view, oldPlan, newPlan);
-    check.accept(31);
-    assertThatThrownBy(() -> check.accept(32))
-        .hasMessageContaining("2307 tasks; the limit for 3 nodes is 2304");
   }
 
   private static Job createJob(Simulator simulator) {
