@@ -16,8 +16,7 @@ class PartitionReaderTest {
   private final List<String> records = new ArrayList<>();
 
   @Test
-  void readersFollowTheirKeysOrStopWithACursorForNewReaders(@TempDir Path directory)
-      throws Exception {
+  void readersFollowTheirKeysAndStopWhereAMergeMixesThem(@TempDir Path directory) throws Exception {
     InstalledProduct product = new InstalledProduct(directory);
     try {
       product.runCommand(
@@ -27,24 +26,24 @@ class PartitionReaderTest {
           "deploy --name words --partitions 2 gtflow/examples/word-count/target/word-count.jar");
       sendWords(product, 0);
       for (int number = 0; number < 2; number++) {
-        assertThat(readPartition(product, number, "old").exitCode()).isZero();
+        assertThat(readPartition(product, number).exitCode()).isZero();
       }
       product.runCommand("job repartition words --partitions 4");
       sendWords(product, 100);
       product.runCommand("job repartition words --partitions 3");
       sendWords(product, 200);
 
-      String cursor = "";
       for (int number = 0; number < 2; number++) {
-        InstalledProduct.Result result = readPartition(product, number, "old");
+        InstalledProduct.Result result = readPartition(product, number);
         assertThat(result.exitCode()).isOne();
-        assertThat(result.errors()).contains("partition 1 has other keys too");
-        cursor = result.errors().strip().replaceAll("(?s).* ", "");
+        assertThat(result.errors()).contains("moves keys between the reader of the partitions");
+        Files.writeString(
+            product.resolvePath("cursor" + number),
+            result.errors().strip().replaceAll("(?s).* ", ""));
       }
-      assertThat(records).hasSize(200);
-      for (int number = 0; number < 3; number++) {
-        Files.writeString(product.resolvePath("new" + number), cursor);
-        assertThat(readPartition(product, number, "new").exitCode()).isZero();
+      assertThat(records).hasSizeBetween(200, 299);
+      for (int number = 0; number < 2; number++) {
+        assertThat(readPartition(product, number).exitCode()).isZero();
       }
 
       assertThat(records).hasSize(300).doesNotHaveDuplicates();
@@ -53,12 +52,11 @@ class PartitionReaderTest {
     }
   }
 
-  private InstalledProduct.Result readPartition(
-      InstalledProduct product, int number, String cursorPrefix) throws Exception {
+  private InstalledProduct.Result readPartition(InstalledProduct product, int number)
+      throws Exception {
     InstalledProduct.Result result =
         product.tryCommand(
-            "read words counts --partitions %d --cursor %s%d"
-                .formatted(number, cursorPrefix, number));
+            "read words counts --partitions %d --cursor cursor%d".formatted(number, number));
     records.addAll(result.output().lines().toList());
     return result;
   }
