@@ -12,11 +12,11 @@ clients, and a task gets its own range from `TaskSpec.getHashRange`.
 |---|---|---|
 | A task's range never changes, and children get new partition numbers | A parent keeps its number and shrinks | A task id then states the hash range of every message, log and cursor offset that names it |
 | `RangeLookup` multiplies for equal ranges, and otherwise searches the boundaries | Always search | Today's record path gains only one predictable branch |
-| The map is derived from the partition count | Store it in the metadata | Nothing splits yet. Storing it is one component of `TaskGroup` |
+| A group stores its `RangeLayout` only from its first change on | Always store it | Metadata of earlier releases needs no conversion |
+| A `RangeStep` states its own precondition, and raises neither the job's version nor an epoch | A compare-and-set of the job or of the map's version | Changes of different ranges would conflict, standbys would be discarded, and operators' commands refused |
 | `HashRange` is in `protocol` | In `api`, beside `Partitioner` | Storage and the controller do not depend on `api` |
 
-The testkit and the benchmark's fault analysis still call `Partitioner`, since they have only counts. Channels without a key still
-forward by `partition % count`, and `OutboundChannel` still indexes its links by partition number; both must change before a split.
+The testkit and the benchmark's fault analysis still call `Partitioner`, since they have only counts.
 
 ## Readers of single partitions
 
@@ -29,7 +29,7 @@ numbers, so nobody read 3 to 5.
 | Filter records by their routing hash | Exact for any change, but a sink record stores no hash. It needs a new block format |
 | Read the partitions inside the reader's range, and stop at one that crosses its boundary | Chosen |
 
-The cursor records the generation whose ranges the numbers denote. The error contains a cursor at the start of the new generation, since
+That is the rule between generations; [range-cursors.md](range-cursors.md#readers-of-single-partitions) has the one for splits and merges. The cursor records the generation whose ranges the numbers denote. The error contains a cursor at the start of the new generation, since
 the old readers' cursors cannot tell new readers which numbers they denote. A restart with the old cursor fails again, so a supervisor
 cannot hide the error. A cursor of an earlier release takes the ranges of the last generation that it has reached.
 
