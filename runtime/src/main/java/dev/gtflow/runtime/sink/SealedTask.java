@@ -19,11 +19,9 @@ import dev.gtflow.runtime.node.TaskErrors;
 import dev.gtflow.runtime.task.LogOwner;
 import dev.gtflow.runtime.task.TaskContext;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -59,7 +57,9 @@ final class SealedTask implements LogOwner {
   private final long startNanos;
 
   /** The reads of a deleted log never complete. */
-  private final Set<CompletableFuture<?>> pendingCalls = new LinkedHashSet<>();
+  private final Map<Long, CompletableFuture<?>> pendingCalls = new LinkedHashMap<>();
+
+  private long callCount;
 
   private Optional<String> restoreFailure = Optional.empty();
   private State state = State.RESTORING;
@@ -109,11 +109,12 @@ final class SealedTask implements LogOwner {
 
   <R> CompletableFuture<R> callSinks(Function<TaskSinks, CompletableFuture<R>> request) {
     CompletableFuture<R> result = new CompletableFuture<>();
-    pendingCalls.add(result);
+    long callNumber = callCount++;
+    pendingCalls.put(callNumber, result);
     Futures.onCompletion(
         restored.thenCompose(unused -> request.apply(sinks)),
         (response, failure) -> {
-          pendingCalls.remove(result);
+          pendingCalls.remove(callNumber);
           if (failure == null) {
             result.complete(response);
           } else {
@@ -161,7 +162,7 @@ final class SealedTask implements LogOwner {
     state = State.CLOSED;
     RequestException failure = TaskErrors.createUnavailableError(id, "was deleted");
     restored.completeExceptionally(failure);
-    List.copyOf(pendingCalls).forEach(call -> call.completeExceptionally(failure));
+    List.copyOf(pendingCalls.values()).forEach(call -> call.completeExceptionally(failure));
     context.executeOnMainLoop(() -> files.removeTask(id));
   }
 
