@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FrameSocket extends ChannelInboundHandlerAdapter {
   /** A system call costs about as much as transferring this many bytes. */
-  private static final int BYTES_PER_CALL = 16 << 10;
+  static final int BYTES_PER_CALL = 16 << 10;
 
   private final SocketNetwork network;
   private final Connection connection;

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
@@ -27,6 +28,12 @@ final class SocketBalancer {
   private static final double MIN_BUSY_SHARE = 0.5;
 
   private static final double MAX_IDLE_SHARE = 0.3;
+
+  /**
+   * About a seventh of a core. With less, a busy main loop has other work, such as the wake-ups of
+   * a latency target, and I/O loops would only add to those.
+   */
+  static final long MIN_WORK_BYTES_PER_PERIOD = 60 << 20;
 
   /** Bounds the main loop's time for one period's moves. */
   private static final int MAX_MOVE_COUNT = 1024;
@@ -49,21 +56,26 @@ final class SocketBalancer {
   private final Supplier<SocketLoop> loopFactory;
   private final Supplier<List<Connection>> connections;
   private final ToLongFunction<Thread> cpuClock;
+  private final LongSupplier workCounter;
 
   /** The main loop is the first. */
   private final List<Usage> usages = new ArrayList<>();
 
   private long sampleNanos;
+  private long sampleWorkBytes;
   private boolean wasBusy;
   private boolean hasMovedSockets;
   private int idlePeriodCount;
 
+  /** {@code workCounter} returns the {@linkplain FrameSocket#takeWorkBytes work} of all sockets. */
   SocketBalancer(
       SocketLoop mainLoop,
       int maxIoLoopCount,
       Supplier<SocketLoop> loopFactory,
       Supplier<List<Connection>> connections,
-      ToLongFunction<Thread> cpuClock) {
+      ToLongFunction<Thread> cpuClock,
+      LongSupplier workCounter) {
+    this.workCounter = workCounter;
     this.maxIoLoopCount = maxIoLoopCount;
     this.loopFactory = loopFactory;
     this.connections = connections;
@@ -88,9 +100,17 @@ final class SocketBalancer {
       usage.share = (cpuNanos - usage.cpuNanos) / (double) (nowNanos - sampleNanos);
       usage.cpuNanos = cpuNanos;
     }
+    long totalWorkBytes = workCounter.getAsLong();
+    double periodWorkBytes =
+        (totalWorkBytes - sampleWorkBytes) * (double) PERIOD_NANOS / (nowNanos - sampleNanos);
+    sampleWorkBytes = totalWorkBytes;
     sampleNanos = nowNanos;
-    boolean isBusy = usages.stream().anyMatch(usage -> usage.share >= MIN_BUSY_SHARE);
-    boolean isIdle = usages.stream().mapToDouble(usage -> usage.share).sum() < MAX_IDLE_SHARE;
+    boolean isBusy =
+        periodWorkBytes >= MIN_WORK_BYTES_PER_PERIOD
+            && usages.stream().anyMatch(usage -> usage.share >= MIN_BUSY_SHARE);
+    boolean isIdle =
+        periodWorkBytes < MIN_WORK_BYTES_PER_PERIOD / 2.0
+            || usages.stream().mapToDouble(usage -> usage.share).sum() < MAX_IDLE_SHARE;
     idlePeriodCount = isIdle ? idlePeriodCount + 1 : 0;
     if (isBusy) {
       // The first of consecutive samples only resets the sockets' counts.

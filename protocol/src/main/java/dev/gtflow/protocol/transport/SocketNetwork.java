@@ -28,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -97,7 +98,8 @@ public final class SocketNetwork implements Network {
     balancer =
         createBalancer(
             settings.address().isClient() ? 0 : Sockets.computeMaxIoLoopCount(),
-            SocketBalancer::readCpuNanos);
+            SocketBalancer::readCpuNanos,
+            this::computeWorkBytes);
     admission = new PeerAdmission(this, sessions, settings.address());
     memory = new ConnectionMemory(budget.createShare());
     queueMemory = budget.createShare();
@@ -236,9 +238,21 @@ public final class SocketNetwork implements Network {
     return mainSocketLoop;
   }
 
-  SocketBalancer createBalancer(int maxIoLoopCount, ToLongFunction<Thread> cpuClock) {
+  SocketBalancer createBalancer(
+      int maxIoLoopCount, ToLongFunction<Thread> cpuClock, LongSupplier workCounter) {
     return new SocketBalancer(
-        mainSocketLoop, maxIoLoopCount, this::createIoLoop, this::listConnections, cpuClock);
+        mainSocketLoop,
+        maxIoLoopCount,
+        this::createIoLoop,
+        this::listConnections,
+        cpuClock,
+        workCounter);
+  }
+
+  private long computeWorkBytes() {
+    return getSentByteCount()
+        + getReceivedByteCount()
+        + (getWriteCount() + getReadCount()) * FrameSocket.BYTES_PER_CALL;
   }
 
   SocketLoop createIoLoop() {

@@ -50,6 +50,8 @@ class SocketLoopTest {
   private Endpoint node;
   private long nowNanos;
   private long mainCpuNanos;
+  private long workBytes;
+  private long workBytesPerPeriod = SocketBalancer.MIN_WORK_BYTES_PER_PERIOD / 4;
 
   @AfterEach
   void closeEndpoints() {
@@ -178,8 +180,13 @@ class SocketLoopTest {
     }
     Thread mainThread = node.compute(Thread::currentThread);
     SocketBalancer balancer =
-        node.network.createBalancer(2, thread -> thread == mainThread ? mainCpuNanos : 0);
+        node.network.createBalancer(
+            2, thread -> thread == mainThread ? mainCpuNanos : 0, () -> workBytes);
 
+    runPeriods(balancer, clients, 4, 0.9);
+    assertThat(listSocketLoops()).allMatch(SocketLoop::isMainLoop);
+
+    workBytesPerPeriod = SocketBalancer.MIN_WORK_BYTES_PER_PERIOD;
     runPeriods(balancer, clients, 4, 0.4);
     assertThat(listSocketLoops()).allMatch(SocketLoop::isMainLoop);
 
@@ -200,6 +207,7 @@ class SocketLoopTest {
       for (Endpoint client : clients) {
         client.exchangeFrame(100_000);
       }
+      workBytes += workBytesPerPeriod;
       nowNanos += SocketBalancer.PERIOD_NANOS;
       mainCpuNanos += (long) (mainShare * SocketBalancer.PERIOD_NANOS);
       node.run(() -> balancer.sampleIfDue(nowNanos));
