@@ -31,6 +31,8 @@ check_mutation multicast_repeats_first_suffix Messenger \
   'messages.get(index), level' 'first, level'
 check_mutation multicast_counts_as_confirmation SegmentWriter \
   'entry.sentMask.or(mask);' 'entry.sentMask.or(mask); entry.confirmedMask.or(mask); entry.confirmedMask.clear(0);'
+check_mutation early_tick_is_lost TaskMailbox \
+  'private void handleEarlyTimer() {' 'private void handleEarlyTimer() { isTickRequested = false;'
 check_mutation release_before_durable OutboundChannel \
   'return new CheckpointSection(' 'release.run(); return new CheckpointSection('
 check_mutation channel_acknowledges_before_durable InboundChannel \

@@ -5,6 +5,7 @@ import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.DiskUsage;
 import dev.gtflow.protocol.admin.JobSummary;
+import dev.gtflow.protocol.admin.Latencies;
 import dev.gtflow.protocol.admin.StageState;
 import dev.gtflow.protocol.admin.TaskSummary;
 import dev.gtflow.server.http.Json;
@@ -93,6 +94,9 @@ final class StatusCommand implements Callable<Integer> {
 
   private static void printJob(JobSummary job, PrintWriter output) {
     output.printf("%nJob %s: %s%n", job.name(), job.state());
+    if (job.latencyTargetMillis() != Latencies.NONE) {
+      output.println("Latency target: " + job.latencyTargetMillis() + " ms");
+    }
     job.warnings().forEach(warning -> output.println("Warning: " + warning));
     job.recordCounts().forEach(output::println);
     job.eventTimeProgress()

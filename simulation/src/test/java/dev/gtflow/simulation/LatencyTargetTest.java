@@ -55,6 +55,7 @@ class LatencyTargetTest {
     assertThat(probe.measureMaxLatency()).isGreaterThan(TARGET.multipliedBy(5));
 
     upgradeJob(job, UpgradeOptions.DEFAULT.withLatencyMillis(TARGET_MILLIS));
+    assertThat(job.getSummary().latencyTargetMillis()).isEqualTo(TARGET_MILLIS);
     assertThat(probe.measureMaxLatency()).isLessThan(TARGET);
 
     upgradeJob(job, new UpgradeOptions(Map.of(), Map.of(), /* isReset= */ true));

@@ -41,4 +41,24 @@ class LingerPolicyTest {
     assertThat(policy.computeLingerNanos(nodeCount))
         .isEqualTo(MILLISECONDS.toNanos(expectedMillis));
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "20, 8, 0, 8",
+    "1, 0, 0, 0",
+    "20, 1000, 0, 50",
+    "5000, 8, 0, 100",
+    "0, 1200, 3300, 500"
+  })
+  void aLatencyTargetAndTheServersClientsMoveTheLimit(
+      long latencyMillis, int senderCount, int clientCount, long expectedMillis) {
+    LingerPolicy policy = new LingerPolicy();
+    policy.recordAppend(0, 1);
+    policy.recordAppend(SECONDS.toNanos(1), 12_000);
+    policy.setLatencyMillis(latencyMillis);
+    policy.setSenderCount(senderCount);
+    policy.setClientCount(clientCount);
+
+    assertThat(policy.computeLingerNanos(3) / MILLISECONDS.toNanos(1)).isEqualTo(expectedMillis);
+  }
 }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The status of one job.
  *
+ * @param latencyTargetMillis or {@link Latencies#NONE}
  * @param stallCause the root cause among its tasks' stall causes
  * @param warnings the defects that an earlier release left: broken type rules, stale HTTP positions
  * @param recordCounts the dropped, held and late records that its running tasks report
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record JobSummary(
     String name,
     String state,
+    long latencyTargetMillis,
     @Nullable String stallCause,
     List<String> warnings,
     List<RecordCount> recordCounts,

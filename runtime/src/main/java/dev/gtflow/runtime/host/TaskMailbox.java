@@ -122,11 +122,13 @@ final class TaskMailbox {
       isEarlyTickScheduled = true;
       mainLoop.schedule(
           ticks.getEarlyDelayNanos(budget, mainLoop.nowNanos(), lastTickNanos),
-          () -> {
-            isEarlyTickScheduled = false;
-            deliverTickIfRequested();
-          });
+          this::handleEarlyTimer);
     }
+  }
+
+  private void handleEarlyTimer() {
+    isEarlyTickScheduled = false;
+    deliverTickIfRequested();
   }
 
   private void scheduleRegularTick() {

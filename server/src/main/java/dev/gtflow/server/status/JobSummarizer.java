@@ -86,6 +86,7 @@ final class JobSummarizer {
     return new JobSummary(
         job.name(),
         StatusService.formatConstant(job.state()),
+        definition.latencyMillis(),
         findRootCause(tasks).or(() -> findRootCause(systemTasks)).orElse(null),
         listDefinitionWarnings(),
         RecordCount.sumCounts(

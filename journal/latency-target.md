@@ -1,0 +1,1 @@
+# A latency target for each job
