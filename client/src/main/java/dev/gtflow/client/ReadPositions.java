@@ -8,6 +8,7 @@ import dev.gtflow.protocol.range.DeletedRange;
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.read.ReadRequest;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -131,6 +132,11 @@ final class ReadPositions {
             kept.put(task, offset);
           }
         });
+    if (kept.isEmpty() && !offsets.isEmpty()) {
+      // A reader of some partitions may have begun none, and an empty cursor would start anew.
+      TaskId first = Collections.min(offsets.keySet());
+      kept.put(first, getOffset(first));
+    }
     return new ReadPositions(
         routes,
         sinkName,

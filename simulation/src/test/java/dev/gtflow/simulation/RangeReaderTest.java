@@ -172,6 +172,21 @@ class RangeReaderTest {
   }
 
   @Test
+  void partitionReaderKeepsItsKeysIfItStopsBeforeItsFirstPartition() {
+    Cursor start =
+        new Cursor(
+            job.getJob().id(), RangeTestJob.SINK, Map.of(job.getJob().listTasks().get(0), 0L));
+    job.mergeRanges(0);
+    job.waitForLayout(layout -> layout.changes().isEmpty() && layout.sealedRanges().isEmpty());
+    job.sendLines(producer);
+
+    Cursor accepted =
+        parseCursor(job.tryRead(selectPartition(1).withCursor(start)).failure().orElseThrow());
+
+    assertThat(job.readToEnd(selectPartition(1).withCursor(accepted)).records()).isEmpty();
+  }
+
+  @Test
   void laterPartitionReadersShareTheEarlierRangesAndTrimOnlyTheirOwn() {
     sendDuringChanges();
     List<Read> reads =
