@@ -261,7 +261,6 @@ final class CollectionColumn extends UpdatedColumn implements ConvertibleColumn 
     }
     cell.flushEntries(writer);
     cachingSlots.set(slot);
-    unflushedEntryBytes = 0;
     finishUpdate(slot, cell, previousBytes);
   }
 
@@ -294,6 +293,11 @@ final class CollectionColumn extends UpdatedColumn implements ConvertibleColumn 
   @Override
   long getUnflushedEntryBytes() {
     return unflushedEntryBytes;
+  }
+
+  @Override
+  void recordFlush() {
+    unflushedEntryBytes = 0;
   }
 
   /** Prefetches only if a good share of the previous batch has changed this column. */
@@ -396,7 +400,7 @@ final class CollectionColumn extends UpdatedColumn implements ConvertibleColumn 
   private void finishChange(LargeCollection cell, long previousBytes) {
     long addedBytes = cell.getHeapBytes() - previousBytes;
     store.account.addBytes(addedBytes);
-    unflushedEntryBytes += cell.usesRuns() ? addedBytes : 0;
+    unflushedEntryBytes += addedBytes;
     changeCount++;
     if (store.getReader().isReading()) {
       activate();

@@ -19,8 +19,11 @@ final class KeyEvictor {
   /** A store below this fraction of the limit would free too little by a flush. */
   private static final int MIN_FLUSH_DIVISOR = 256;
 
-  /** Changed entries of this fraction of the limit are flushed before any head is evicted. */
+  /** Entries of this fraction of the limit are flushed and stored before any head is evicted. */
   private static final int ENTRY_FLUSH_DIVISOR = 12;
+
+  /** The golden ratio spreads the hand's starts evenly. */
+  private static final double HAND_STRIDE = 0.618;
 
   private final KeyedStore store;
   private final KeyCache cache;
@@ -31,6 +34,12 @@ final class KeyEvictor {
   private final BitSet recentSlots = new BitSet();
 
   private int nextSlot;
+
+  /** The entries of large collections that a flush would free, or is about to. */
+  private volatile long pendingEntryBytes;
+
+  /** Those of the flush that is being stored. */
+  private long storingEntryBytes;
 
   /** Whether all clean keys have been evicted, which only a section or a flush can change. */
   private boolean isExhausted;
@@ -63,6 +72,18 @@ final class KeyEvictor {
     recentSlots.or(usedSlots);
     hasAskedAllStores = false;
     isExhausted = false;
+    updatePendingEntryBytes();
+  }
+
+  /** Precedes a flush. */
+  void recordFlush() {
+    storingEntryBytes = updatePendingEntryBytes();
+    columns.cellColumns.forEach(UpdatedColumn::recordFlush);
+  }
+
+  void recordStoredFlush() {
+    storingEntryBytes = 0;
+    updatePendingEntryBytes();
   }
 
   /** Evicts keys if memory is short, and returns false if a flush should free more. */
@@ -73,6 +94,7 @@ final class KeyEvictor {
     if (memory.getExcessBytes() <= 0) {
       return true;
     }
+    long unflushedEntryBytes = updatePendingEntryBytes();
     store.account.reportBytes();
     long limitBytes = memory.getLimitBytes();
     boolean isUrgent = memory.getExcessBytes() > limitBytes / URGENT_DIVISOR;
@@ -89,11 +111,14 @@ final class KeyEvictor {
       for (int sweep = 0; sweep < sweepCount; sweep++) {
         columns.cellColumns.forEach(column -> column.evictEntries(targetBytes));
       }
-      if (sweepCount == 1
-          && store.getUsedBytes() > targetBytes + limitBytes / SLACK_DIVISOR
-          && columns.cellColumns.stream().mapToLong(UpdatedColumn::getUnflushedEntryBytes).sum()
-              > limitBytes / ENTRY_FLUSH_DIVISOR) {
-        return false;
+      store.account.reportBytes();
+      if (evictableBytes > 0
+          && !memory.isExhausted()
+          && sumPendingEntryBytes() > limitBytes / ENTRY_FLUSH_DIVISOR) {
+        // The stores with the most such entries flush.
+        return memory.getExcessBytes() <= 0
+            || memory.evictors.stream()
+                .anyMatch(other -> other.pendingEntryBytes > 2 * unflushedEntryBytes);
       }
       for (int sweep = 0; sweep < sweepCount; sweep++) {
         evictKeys(targetBytes);
@@ -149,6 +174,8 @@ final class KeyEvictor {
   /** Sweeps the slots at most once. It expects a flush to free the table's unused arrays. */
   private void evictKeys(long targetBytes) {
     int slotLimit = store.getTable().getSlotLimit();
+    // Keys that are used in turn lie in that order, and a steady hand would evict the next ones.
+    nextSlot = (int) ((nextSlot + (long) (HAND_STRIDE * slotLimit)) % Math.max(1, slotLimit));
     for (int remaining = slotLimit;
         remaining > 0 && store.getUsedBytes() - store.getTable().computeUnusedBytes() > targetBytes;
         remaining--) {
@@ -175,6 +202,20 @@ final class KeyEvictor {
 
   private long getReportedBytes() {
     return store.account.getReportedBytes();
+  }
+
+  /** Returns the unflushed part. */
+  private long updatePendingEntryBytes() {
+    long unflushedBytes = 0;
+    for (UpdatedColumn column : columns.cellColumns) {
+      unflushedBytes += column.getUnflushedEntryBytes();
+    }
+    pendingEntryBytes = unflushedBytes + storingEntryBytes;
+    return unflushedBytes;
+  }
+
+  private long sumPendingEntryBytes() {
+    return memory.evictors.stream().mapToLong(evictor -> evictor.pendingEntryBytes).sum();
   }
 
   private void requestEviction() {

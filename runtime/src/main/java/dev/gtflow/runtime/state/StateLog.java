@@ -224,6 +224,7 @@ public final class StateLog implements CheckpointParticipant {
       pass = Pass.NONE;
       hasUnloggedState = false;
       schedule.recordStoredFlush();
+      evictor.recordStoredFlush();
     }
     flags |= manifest.isPresent() && getRuns().hasStoredRuns() ? StateSection.HAS_STORED_RUNS : 0;
     updateStatistics();
@@ -477,6 +478,7 @@ public final class StateLog implements CheckpointParticipant {
     store.getWriter().markFlushed();
     evictor.recordUse(store.getWriter().getSelectedSlots());
     schedule.recordFlush();
+    evictor.recordFlush();
     passFlushBytes = 0;
     if (cache.getDirtySlots().isEmpty()) {
       return;

@@ -55,6 +55,8 @@ abstract class UpdatedColumn implements Column {
     return 0;
   }
 
+  void recordFlush() {}
+
   /** Frees the memory of the slots from {@code slotLimit} on, which are all free. */
   void trimSlots(int slotLimit) {}
 
