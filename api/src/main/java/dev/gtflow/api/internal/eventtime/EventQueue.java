@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.internal.operator.InternalStates;
 import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.api.operator.KeyedContext;
@@ -11,7 +14,6 @@ import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.RowState;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Predicate;
@@ -38,49 +40,32 @@ final class EventQueue<T> {
   /** Bounds the events that one step takes from a list. */
   private static final int STEP_BYTES = 1 << 20;
 
-  private static final int DECODED_OVERHEAD_BYTES = 32;
+  private static final int EVENT_OVERHEAD_BYTES = 80;
 
   /** A merge rewrites the sorted list, so a run that is shorter by more than this is kept apart. */
   private static final int MAX_MERGE_RATIO = 16;
 
-  /** An event that is encoded at most once, however often it is compared. */
-  private final class Entry {
-    final Event<T> event;
-    private byte @Nullable [] encoding;
-
-    Entry(Event<T> event) {
-      this.event = event;
-    }
-
-    int compareWith(Entry other) {
-      int order = Long.compare(event.timeMillis(), other.event.timeMillis());
-      return order != 0 ? order : Arrays.compareUnsigned(getEncoding(), other.getEncoding());
-    }
-
-    private byte[] getEncoding() {
-      if (encoding == null) {
-        encoding = codec.encode(event.value());
-      }
-      return encoding;
-    }
-  }
-
   /** Counts the bytes of one step's events, and tells whether it may take another. */
-  private final class StepBudget implements Predicate<Event<T>> {
+  private static final class StepBudget implements Predicate<EncodedEvent> {
     private long byteCount;
 
     @Override
-    public boolean test(Event<T> event) {
-      byteCount += DECODED_OVERHEAD_BYTES + codec.checkValue(event.value());
+    public boolean test(EncodedEvent event) {
+      byteCount += EVENT_OVERHEAD_BYTES + event.value().getLength();
       return byteCount < STEP_BYTES;
     }
   }
 
   private final Codec<T> codec;
+
+  /** Whether values sort by a record form that lacks the length of their field form. */
+  private final boolean hasLengthPrefix;
+
+  private final Encoder encoder = new Encoder();
   private final RowState<Field> row;
-  private final ListState<Event<T>> sorted;
-  private final ListState<Event<T>> unsorted;
-  private final SortedRuns<T> runs;
+  private final ListState<EncodedEvent> sorted;
+  private final ListState<EncodedEvent> unsorted;
+  private final SortedRuns runs;
 
   /** Format level 2 kept some events in a binary heap, by their index. It is only emptied. */
   private final MapState<Long, Event<T>> heap;
@@ -89,17 +74,19 @@ final class EventQueue<T> {
 
   EventQueue(KeyedContext<?> context, String name, Codec<T> codec) {
     this.codec = codec;
+    Schema.Kind kind = codec.getSchema().kind();
+    hasLengthPrefix = kind == Schema.Kind.STRING || kind == Schema.Kind.BYTES;
+    Codec<EncodedEvent> listCodec = new EncodedEvent.ListCodec<>(new EventCodec<>(codec));
     row = context.getRowState(name + "-bounds", Field.class);
-    sorted = context.getListState(name, new EventCodec<>(codec));
-    unsorted = context.getListState(name + "-unsorted", new EventCodec<>(codec));
+    sorted = context.getListState(name, listCodec);
+    unsorted = context.getListState(name + "-unsorted", listCodec);
     heapRow = context.getRowState(name + "-heap-size", Heap.Field.class);
     heap = context.getMapState(name + "-heap", Codecs.LONG, new EventCodec<>(codec));
-    runs =
-        new SortedRuns<>(
-            (InternalStates) context, name, new EventCodec<>(codec), this::compareEvents);
+    runs = new SortedRuns((InternalStates) context, name, listCodec, this::compareEvents);
   }
 
-  void addEvent(Event<T> event) {
+  void addEvent(Event<T> decoded) {
+    EncodedEvent event = EncodedEvent.encodeEvent(decoded, codec, encoder);
     if (sorted.isEmpty() || event.timeMillis() > row.get(Field.LAST_SORTED_MILLIS)) {
       appendSorted(event);
     } else {
@@ -136,16 +123,16 @@ final class EventQueue<T> {
       return false;
     }
     if (!runs.tryMergeRuns(new StepBudget())) {
-      List<Entry> run = new ArrayList<>();
-      takeEntries(unsorted, run);
+      List<EncodedEvent> run = new ArrayList<>();
+      takeEvents(unsorted, run);
       if (unsorted.isEmpty() && sorted.size() <= (long) MAX_MERGE_RATIO * run.size()) {
-        takeEntries(sorted, run);
+        takeEvents(sorted, run);
       }
-      run.sort(Entry::compareWith);
+      run.sort(this::compareEvents);
       if (sorted.isEmpty()) {
-        run.forEach(entry -> appendSorted(entry.event));
+        run.forEach(this::appendSorted);
       } else {
-        runs.addEvents(run.stream().map(entry -> entry.event).toList());
+        runs.addEvents(run);
       }
     }
     return true;
@@ -154,12 +141,12 @@ final class EventQueue<T> {
   /** Empties the runs into a declared list, or fills that beyond what the state tools accept. */
   void exposeEvents() {
     long byteCount = 0;
-    for (Event<T> event = runs.peekFirst();
+    for (EncodedEvent event = runs.peekFirst();
         event != null && byteCount <= StateEditHandler.MAX_STATE_BYTES;
         event = runs.peekFirst()) {
       runs.removeFirst();
       appendUnsorted(event);
-      byteCount += 1 + codec.encode(event.value()).length;
+      byteCount += 1 + event.value().getLength();
     }
   }
 
@@ -173,9 +160,13 @@ final class EventQueue<T> {
   }
 
   Event<T> removeFirst() {
-    Event<T> listed = sorted.peekFirst();
+    EncodedEvent event = takeFirst();
+    return new Event<>(event.timeMillis(), event.decodeValue(codec));
+  }
 
-    Event<T> merged = runs.peekFirst();
+  private EncodedEvent takeFirst() {
+    EncodedEvent listed = sorted.peekFirst();
+    EncodedEvent merged = runs.peekFirst();
     if (merged != null && (listed == null || compareEvents(merged, listed) < 0)) {
       runs.removeFirst();
       return merged;
@@ -189,33 +180,28 @@ final class EventQueue<T> {
 
   private void convertHeap() {
     for (long index = heapRow.get(Heap.Field.SIZE) - 1; index >= 0; index--) {
-      appendUnsorted(requireNonNull(heap.get(index)));
+      appendUnsorted(EncodedEvent.encodeEvent(requireNonNull(heap.get(index)), codec, encoder));
     }
     heap.clear();
     heapRow.clear();
   }
 
-  private void takeEntries(ListState<Event<T>> list, List<Entry> target) {
+  private void takeEvents(ListState<EncodedEvent> list, List<EncodedEvent> target) {
     StepBudget budget = new StepBudget();
     for (boolean continues = true; continues && !list.isEmpty(); ) {
-      Entry entry = takeEntry(list);
-      target.add(entry);
-      continues = budget.test(entry.event);
+      EncodedEvent event = requireNonNull(list.peekFirst());
+      list.removeFirst();
+      target.add(event);
+      continues = budget.test(event);
     }
   }
 
-  private Entry takeEntry(ListState<Event<T>> list) {
-    Entry entry = new Entry(requireNonNull(list.peekFirst()));
-    list.removeFirst();
-    return entry;
-  }
-
-  private void appendSorted(Event<T> event) {
+  private void appendSorted(EncodedEvent event) {
     row.set(Field.LAST_SORTED_MILLIS, event.timeMillis());
     sorted.add(event);
   }
 
-  private void appendUnsorted(Event<T> event) {
+  private void appendUnsorted(EncodedEvent event) {
     row.set(Field.FIRST_UNSORTED_MILLIS, Math.min(getFirstUnsortedMillis(), event.timeMillis()));
     unsorted.add(event);
   }
@@ -224,15 +210,24 @@ final class EventQueue<T> {
     return Math.min(getTimeMillis(runs.peekFirst()), getTimeMillis(sorted.peekFirst()));
   }
 
-  private int compareEvents(Event<T> first, Event<T> second) {
-    return new Entry(first).compareWith(new Entry(second));
+  private int compareEvents(EncodedEvent first, EncodedEvent second) {
+    int order = Long.compare(first.timeMillis(), second.timeMillis());
+    return order != 0 ? order : getRecordForm(first).compareTo(getRecordForm(second));
+  }
+
+  private Text getRecordForm(EncodedEvent event) {
+    if (!hasLengthPrefix) {
+      return event.value();
+    }
+    byte[] bytes = codec.encode(event.decodeValue(codec));
+    return Text.wrap(bytes, 0, bytes.length);
   }
 
   private long getFirstUnsortedMillis() {
     return unsorted.isEmpty() ? Long.MAX_VALUE : row.get(Field.FIRST_UNSORTED_MILLIS);
   }
 
-  private static long getTimeMillis(@Nullable Event<?> event) {
+  private static long getTimeMillis(@Nullable EncodedEvent event) {
     return event == null ? Long.MAX_VALUE : event.timeMillis();
   }
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The sorted lists of one key's external merge sort. Every list is sorted between any two steps, so
  * a merge can be checkpointed, and events can be taken, at any point.
  */
-final class SortedRuns<T> {
+final class SortedRuns {
   /**
    * @param lastTimes by the index of each run in use, the time of its last event
    * @param merge empty, or the indexes of two sources and the target of an unfinished merge
@@ -36,16 +36,19 @@ final class SortedRuns<T> {
   private static final Codec<Layout> LAYOUT_CODEC = Codecs.ofRecord(Layout.class);
   private static final Layout EMPTY_LAYOUT = new Layout(Map.of(), List.of());
 
-  private final List<ListState<Event<T>>> runs = new ArrayList<>();
+  private final List<ListState<EncodedEvent>> runs = new ArrayList<>();
   private final ValueState<Layout> layout;
 
   /** Spares keys without runs a look at each list. */
   private final ValueState<Boolean> hasRuns;
 
-  private final Comparator<Event<T>> order;
+  private final Comparator<EncodedEvent> order;
 
   SortedRuns(
-      InternalStates states, String name, Codec<Event<T>> codec, Comparator<Event<T>> order) {
+      InternalStates states,
+      String name,
+      Codec<EncodedEvent> codec,
+      Comparator<EncodedEvent> order) {
     this.order = order;
     layout = states.getInternalValue(name + "-run-layout", LAYOUT_CODEC);
     hasRuns = states.getInternalValue(name + "-has-runs", Codecs.BOOLEAN);
@@ -54,8 +57,8 @@ final class SortedRuns<T> {
     }
   }
 
-  @Nullable Event<T> peekFirst() {
-    ListState<Event<T>> run = hasRuns.get() == null ? null : findFirstRun(runs);
+  @Nullable EncodedEvent peekFirst() {
+    ListState<EncodedEvent> run = hasRuns.get() == null ? null : findFirstRun(runs);
     return run == null ? null : run.peekFirst();
   }
 
@@ -66,7 +69,7 @@ final class SortedRuns<T> {
   }
 
   void removeFirst() {
-    ListState<Event<T>> run = requireNonNull(findFirstRun(runs));
+    ListState<EncodedEvent> run = requireNonNull(findFirstRun(runs));
     run.removeFirst();
     if (run.isEmpty() && listRuns(/* isEmpty= */ false).isEmpty()) {
       layout.clear();
@@ -87,7 +90,7 @@ final class SortedRuns<T> {
    * Returns false if {@link #addEvents} may be called. Otherwise it merges events until {@code
    * continuesAfter} refuses.
    */
-  boolean tryMergeRuns(Predicate<Event<T>> continuesAfter) {
+  boolean tryMergeRuns(Predicate<EncodedEvent> continuesAfter) {
     if (hasRuns.get() == null) {
       return false;
     }
@@ -96,11 +99,11 @@ final class SortedRuns<T> {
     if (merge.isEmpty()) {
       return false;
     }
-    List<ListState<Event<T>>> sources = List.of(runs.get(merge.get(0)), runs.get(merge.get(1)));
+    List<ListState<EncodedEvent>> sources = List.of(runs.get(merge.get(0)), runs.get(merge.get(1)));
     Map<Integer, Long> lastTimes = new TreeMap<>(current.lastTimes);
-    ListState<Event<T>> source = findFirstRun(sources);
+    ListState<EncodedEvent> source = findFirstRun(sources);
     for (boolean continues = true; continues && source != null; source = findFirstRun(sources)) {
-      Event<T> event = requireNonNull(source.peekFirst());
+      EncodedEvent event = requireNonNull(source.peekFirst());
       source.removeFirst();
       runs.get(merge.get(2)).add(event);
       lastTimes.put(merge.get(2), event.timeMillis());
@@ -111,7 +114,7 @@ final class SortedRuns<T> {
   }
 
   /** Extends runs with the sorted {@code events} where it can, so near order needs no merges. */
-  void addEvents(List<Event<T>> events) {
+  void addEvents(List<EncodedEvent> events) {
     Map<Integer, Long> lastTimes = new TreeMap<>(layout.getOrDefault(EMPTY_LAYOUT).lastTimes);
     List<Integer> indexes = new ArrayList<>(listRuns(/* isEmpty= */ false));
     lastTimes.keySet().retainAll(indexes);
@@ -162,11 +165,11 @@ final class SortedRuns<T> {
         .toList();
   }
 
-  private @Nullable ListState<Event<T>> findFirstRun(List<ListState<Event<T>>> candidates) {
-    ListState<Event<T>> firstRun = null;
-    Event<T> first = null;
-    for (ListState<Event<T>> run : candidates) {
-      Event<T> head = run.peekFirst();
+  private @Nullable ListState<EncodedEvent> findFirstRun(List<ListState<EncodedEvent>> candidates) {
+    ListState<EncodedEvent> firstRun = null;
+    EncodedEvent first = null;
+    for (ListState<EncodedEvent> run : candidates) {
+      EncodedEvent head = run.peekFirst();
       if (head != null && (first == null || order.compare(head, first) < 0)) {
         firstRun = run;
         first = head;
