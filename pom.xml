@@ -48,7 +48,7 @@
     <!-- Test classes run in parallel JVMs. Most use one thread, so a parallel collector would only
          compete with the other JVMs. -->
     <forkCount>0.7C</forkCount>
-    <argLine>-Xmx3g -XX:+UseSerialGC</argLine>
+    <argLine>-Xmx3g -XX:+UseSerialGC --add-opens=java.base/java.lang=ALL-UNNAMED</argLine>
     <!-- For modules whose tests start clusters of real processes, which need several cores each. -->
     <test.processForkCount>0.2C</test.processForkCount>
     <test.processArgLine>-Xmx6g</test.processArgLine>

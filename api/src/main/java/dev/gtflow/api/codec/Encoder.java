@@ -9,9 +9,6 @@ public final class Encoder {
 
   private static final int WORD_PAYLOAD_BITS = 56;
 
-  /** Beyond this, {@link String#getBytes} repays its allocation. */
-  private static final int MAX_LOOPED_STRING_LENGTH = 64;
-
   private byte[] array = new byte[64];
   private int length;
 
@@ -91,24 +88,19 @@ public final class Encoder {
     length += byteCount;
   }
 
-  /** Appends a short ASCII string without an allocation, or returns false for any other. */
+  /** Appends an ASCII string, or returns false for any other. */
   boolean tryWriteAscii(String value, boolean hasLengthPrefix) {
-    int characterCount = value.length();
-    if (characterCount > MAX_LOOPED_STRING_LENGTH) {
+    if (!CompactStrings.isLatin1(value)) {
       return false;
     }
-    reserveBytes(characterCount + 1);
-    byte[] bytes = array;
-    bytes[length] = (byte) characterCount;
-    int start = hasLengthPrefix ? length + 1 : length;
-    for (int index = 0; index < characterCount; index++) {
-      char character = value.charAt(index);
-      if (character > Byte.MAX_VALUE) {
-        return false;
-      }
-      bytes[start + index] = (byte) character;
+    byte[] bytes = CompactStrings.getLatin1Bytes(value);
+    if (!Utf8.isAscii(bytes, 0, bytes.length)) {
+      return false;
     }
-    length = start + characterCount;
+    if (hasLengthPrefix) {
+      writeUnsigned(bytes.length);
+    }
+    writeRaw(bytes, 0, bytes.length);
     return true;
   }
 

@@ -16,10 +16,47 @@ public final class Utf8 {
   private static final int ESCAPE_BASE = 0xDC00;
   private static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
+  /** Beyond this, the JDK's vectorized search for non-ASCII bytes repays its call. */
+  private static final int MAX_SCANNED_LENGTH = 64;
+
   private Utf8() {}
 
   /** Returns the index of the first unpaired surrogate from {@code fromIndex} on, or -1. */
   public static int findUnpairedSurrogate(String value, int fromIndex) {
+    return CompactStrings.isLatin1(value) ? -1 : searchUnpairedSurrogate(value, fromIndex);
+  }
+
+  /**
+   * Returns up to eight characters from {@code fromIndex} on as a little-endian word. It is
+   * negative if any of them is not ASCII, or if the string has a character above U+00FF.
+   */
+  public static long packAscii(String value, int fromIndex) {
+    if (!CompactStrings.isLatin1(value)) {
+      return -1;
+    }
+    byte[] bytes = CompactStrings.getLatin1Bytes(value);
+    int length = bytes.length - fromIndex;
+    long word =
+        length >= Long.BYTES
+            ? Words.getWord(bytes, fromIndex)
+            : length > 0 ? Words.getPartialWord(bytes, fromIndex, length) : 0;
+    return (word & Words.HIGH_BITS) == 0 ? word : -1;
+  }
+
+  /** Returns whether no byte of a range has its high bit set. */
+  public static boolean isAscii(byte[] array, int offset, int length) {
+    if (length < Long.BYTES) {
+      return (Words.getPartialWord(array, offset, length) & Words.HIGH_BITS) == 0;
+    }
+    int lastWord = offset + length - Long.BYTES;
+    long bits = Words.getWord(array, offset) | Words.getWord(array, lastWord);
+    for (int position = offset + Long.BYTES; position < lastWord; position += Long.BYTES) {
+      bits |= Words.getWord(array, position);
+    }
+    return (bits & Words.HIGH_BITS) == 0;
+  }
+
+  private static int searchUnpairedSurrogate(String value, int fromIndex) {
     for (int index = fromIndex; index < value.length(); index++) {
       if (Character.isSurrogate(value.charAt(index))
           && Character.isBmpCodePoint(value.codePointAt(index))
@@ -33,17 +70,9 @@ public final class Utf8 {
   @SuppressWarnings(
       "deprecation") // This constructor is right for ASCII, and small enough to inline.
   static String decode(byte[] array, int offset, int length) {
-    return length < 2 * Long.BYTES && isShortAscii(array, offset, length)
+    return length <= MAX_SCANNED_LENGTH && isAscii(array, offset, length)
         ? new String(array, 0, offset, length)
         : decodeAny(array, offset, length);
-  }
-
-  private static boolean isShortAscii(byte[] array, int offset, int length) {
-    long bits =
-        length < Long.BYTES
-            ? Words.getPartialWord(array, offset, length)
-            : Words.getWord(array, offset) | Words.getWord(array, offset + length - Long.BYTES);
-    return (bits & Words.HIGH_BITS) == 0;
   }
 
   private static String decodeAny(byte[] array, int offset, int length) {
@@ -72,7 +101,7 @@ public final class Utf8 {
     int start = 0;
     for (int index = findUnpairedSurrogate(value, 0);
         index >= 0;
-        index = findUnpairedSurrogate(value, start)) {
+        index = searchUnpairedSurrogate(value, start)) {
       int escapedByte = value.charAt(index) - ESCAPE_BASE;
       if (escapedByte < 0x80 || escapedByte > 0xFF) {
         throw new CodecException(

@@ -14,6 +14,8 @@ public final class Words {
 
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle HALF_WORD =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   private Words() {}
 
@@ -30,11 +32,25 @@ public final class Words {
     if (offset <= array.length - Long.BYTES) {
       return getWord(array, offset) & ~(-1L << (length * Byte.SIZE));
     }
-    long word = 0;
-    for (int index = length - 1; index >= 0; index--) {
-      word = (word << Byte.SIZE) | (array[offset + index] & 0xFF);
+    if (length == 0) {
+      return 0;
     }
-    return word;
+    int end = offset + length;
+    if (end >= Long.BYTES) {
+      return getWord(array, end - Long.BYTES) >>> (-length * Byte.SIZE);
+    }
+    // These loads overlap, so that no loop depends on the length.
+    if (length >= Integer.BYTES) {
+      return getHalfWord(array, offset)
+          | (getHalfWord(array, end - Integer.BYTES) << ((length - Integer.BYTES) * Byte.SIZE));
+    }
+    return (array[offset] & 0xFF)
+        | ((array[offset + length / 2] & 0xFF) << (length / 2 * Byte.SIZE))
+        | ((array[end - 1] & 0xFF) << ((length - 1) * Byte.SIZE));
+  }
+
+  private static long getHalfWord(byte[] array, int offset) {
+    return Integer.toUnsignedLong((int) HALF_WORD.get(array, offset));
   }
 
   /** Returns the index of the first {@code character}, which is ASCII, or {@code end}. */

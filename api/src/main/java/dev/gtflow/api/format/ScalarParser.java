@@ -2,7 +2,6 @@ package dev.gtflow.api.format;
 
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.codec.Utf8;
-import dev.gtflow.api.codec.Words;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
@@ -32,15 +31,7 @@ final class ScalarParser {
   }
 
   static boolean isAscii(Text text) {
-    int end = text.getOffset() + text.getLength();
-    int position = text.getOffset();
-    long bits = 0;
-    for (; position <= end - Long.BYTES; position += Long.BYTES) {
-      bits |= Words.getWord(text.getArray(), position);
-    }
-    return ((bits | Words.getPartialWord(text.getArray(), position, end - position))
-            & Words.HIGH_BITS)
-        == 0;
+    return Utf8.isAscii(text.getArray(), text.getOffset(), text.getLength());
   }
 
   static void requireUtf8(Text text) {

@@ -34,6 +34,8 @@ final class JvmOptions {
           "-XX:-UsePerfData",
           // Lets a crashing node report the task whose code crashed it.
           "-XX:OnError=kill %p;sleep 2",
+          // See CompactStrings.
+          "--add-opens=java.base/java.lang=ALL-UNNAMED",
           "--enable-native-access=ALL-UNNAMED",
           "-Dsun.misc.unsafe.memory.access=allow");
   private static final List<String> FULL_SIZE = List.of("-Xms320m", "-Xmn224m", "-Xmx3g");

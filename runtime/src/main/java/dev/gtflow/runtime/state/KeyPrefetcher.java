@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.state;
 
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.codec.Utf8;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -51,8 +52,8 @@ public final class KeyPrefetcher {
 
   /** Sets a short ASCII key without encoding it, or returns false for any other. */
   public boolean trySetKey(int index, String key) {
-    long first = RowTexts.packAscii(key, 0);
-    long second = RowTexts.packAscii(key, Long.BYTES);
+    long first = Utf8.packAscii(key, 0);
+    long second = Utf8.packAscii(key, Long.BYTES);
     setWords(index, first, second | KeyTable.computeLengthTag(key.length()));
     return (first | second) >= 0 && key.length() <= KeyTable.MAX_INLINE_LENGTH;
   }

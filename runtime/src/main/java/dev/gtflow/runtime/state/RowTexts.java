@@ -3,6 +3,7 @@ package dev.gtflow.runtime.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.codec.Utf8;
 import dev.gtflow.api.codec.Words;
 import java.util.Arrays;
 
@@ -33,21 +34,6 @@ final class RowTexts {
 
   RowTexts(KeyedStore store) {
     this.store = store;
-  }
-
-  /**
-   * Returns up to eight characters from {@code fromIndex} on as a word, or -1 if any is not ASCII.
-   */
-  static long packAscii(String value, int fromIndex) {
-    long word = 0;
-    int characterBits = 0;
-    // The constant bound lets the compiler unroll the loop.
-    for (int index = 0; index < Long.BYTES && fromIndex + index < value.length(); index++) {
-      char character = value.charAt(fromIndex + index);
-      characterBits |= character;
-      word |= (long) character << (index * Byte.SIZE);
-    }
-    return characterBits <= Byte.MAX_VALUE ? word : -1;
   }
 
   String readString(long[] words, int offset) {
@@ -95,8 +81,8 @@ final class RowTexts {
 
   private boolean tryPackCharacters(String value) {
     int length = value.length();
-    long first = packAscii(value, 0);
-    long second = packAscii(value, Long.BYTES);
+    long first = Utf8.packAscii(value, 0);
+    long second = Utf8.packAscii(value, Long.BYTES);
     return (length <= MAX_LENGTH && (first | second) >= 0)
         ? setPackedWords(first, second | ((long) length << LENGTH_SHIFT))
         : tryPackText(Text.of(value));

@@ -3,6 +3,7 @@ package dev.gtflow.runtime.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Utf8;
 import dev.gtflow.api.state.MapState;
 import java.util.HashMap;
 import java.util.List;
@@ -70,12 +71,12 @@ class StateCacheTest {
   void aStringIsPackedLikeItsBytesUnlessItIsNotAscii() {
     for (int length = 0; length <= Long.BYTES; length++) {
       String ascii = "ab\0defg\177".substring(0, length);
-      assertThat(RowTexts.packAscii(ascii, 0))
+      assertThat(Utf8.packAscii(ascii, 0))
           .isEqualTo(KeyTable.readFirstWord(Codecs.STRING.encode(ascii), 0, length));
       for (int index = 0; index < length; index++) {
         for (String character : List.of("\200", "š")) {
           String other = ascii.substring(0, index) + character + ascii.substring(index + 1);
-          assertThat(RowTexts.packAscii(other, 0)).isNegative();
+          assertThat(Utf8.packAscii(other, 0)).isNegative();
         }
       }
     }
