@@ -46,6 +46,11 @@ abstract sealed class FieldIndex permits JsonFieldIndex, CsvFieldIndex {
   /** Returns a field's text if that needs no conversion, and otherwise null. */
   abstract @Nullable Text findPlainText(int index);
 
+  /** Converts a result of {@link #findPlainText}. */
+  String convertPlainText(Text text) {
+    return text.toString();
+  }
+
   final void validateFields() {
     for (int index = 0; index < fields.length; index++) {
       FieldSpec field = fields[index];
@@ -73,6 +78,13 @@ abstract sealed class FieldIndex permits JsonFieldIndex, CsvFieldIndex {
     return text != null ? limits[index].checkText(text) : (Text) readValue(index);
   }
 
+  final String readString(int index) {
+    Text text = findPlainText(index);
+    return text != null
+        ? convertPlainText(limits[index].checkText(text))
+        : readValue(index).toString();
+  }
+
   /** Like {@link #readValue}, for a field that is {@code element} or an optional one. */
   final Object readObject(int index, FieldSpec element, boolean isOptional) {
     Object value = null;
@@ -89,6 +101,9 @@ abstract sealed class FieldIndex permits JsonFieldIndex, CsvFieldIndex {
       double number =
           PlainNumbers.parseDouble(array, starts[index], ends[index], allowsLeadingZeros);
       value = Double.isNaN(number) ? null : number;
+    } else if (element.kind() == Schema.Kind.INSTANT) {
+      Text text = findPlainText(index);
+      value = text != null ? ValueParser.findUtcTime(text) : null;
     }
     if (value == null) {
       return readValue(index);

@@ -8,15 +8,24 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits a JSON object at its colons and commas. That is speculative, but if each part then proves
- * to be a name or a valid value, the parts are the object's members. The scanner reads any member
- * that is unknown, nested, or has a separator in its string.
+ * Locates the members of a JSON object by the {@link JsonLayout} of an earlier line, or else splits
+ * it at its colons and commas. That is speculative, but if each part then proves to be a name or a
+ * valid value, the parts are the object's members. The scanner reads any member that is unknown,
+ * nested, or has a separator in its string.
  */
 final class JsonFieldIndex extends FieldIndex {
   /** A record has at most 255 components. */
   private static final int[] ZEROS = new int[255];
 
   private static final long NULL_WORD = Words.getPartialWord(Text.of("null").getArray(), 0, 4);
+
+  /** A miss counts this much and a hit minus 1, so a layout must fit two thirds of the lines. */
+  private static final int MISS_WEIGHT = 2;
+
+  private static final int MAX_MISS_SCORE = 16;
+
+  /** Bounds what lines in random order pay for attempts to find a layout. */
+  private static final int LINES_BETWEEN_LAYOUTS = 1024;
 
   private final JsonParser parser;
   private final QuotedNameTable compactNames;
@@ -30,6 +39,13 @@ final class JsonFieldIndex extends FieldIndex {
   private final @Nullable Object[] scannedValues;
 
   private boolean hasScannedValues;
+
+  private @Nullable JsonLayout layout;
+  private int missScore;
+  private int linesUntilLayout;
+
+  /** Whether each range that starts with a quote is known to be a string of plain ASCII. */
+  private boolean hasVerifiedStrings;
 
   JsonFieldIndex(JsonParser parser, List<FieldSpec> fields) {
     super(fields, /* allowsLeadingZeros= */ false);
@@ -48,6 +64,65 @@ final class JsonFieldIndex extends FieldIndex {
       throw createFallback();
     }
     setArray(bytes);
+    if (layout == null && --linesUntilLayout < 0) {
+      layout = JsonLayout.describeLine(line, parser.getMembers());
+      linesUntilLayout = LINES_BETWEEN_LAYOUTS;
+      missScore = 0;
+    }
+    hasVerifiedStrings = layout != null && tryLocateByLayout(layout, offset, last);
+    if (hasVerifiedStrings) {
+      missScore = Math.max(0, missScore - 1);
+      return;
+    }
+    if (layout != null && (missScore += MISS_WEIGHT) > MAX_MISS_SCORE) {
+      layout = null;
+    }
+    locateBySeparators(line, last);
+  }
+
+  /** The line may lack any of the layout's members except the first. */
+  private boolean tryLocateByLayout(JsonLayout expected, int offset, int last) {
+    byte[] bytes = array;
+    if (last > bytes.length - JsonLayout.MAX_OVERRUN_BYTES) {
+      return false;
+    }
+    clearFields();
+    int position = offset;
+    for (JsonLayout.Member member : expected.members) {
+      if (member.isAt(bytes, position, last)) {
+        position = locateValue(bytes, position + member.prefixLength, last, member.fieldIndex);
+      }
+    }
+    return position == last;
+  }
+
+  /** Returns the end of the value of field {@code index}, or of an unknown member if that is -1. */
+  private int locateValue(byte[] bytes, int start, int last, int index) {
+    boolean isString = bytes[start] == '"';
+    int end =
+        isString
+            ? JsonScanner.skipPlainAscii(bytes, start + 1, last) + 1
+            : JsonLayout.skipBareValue(bytes, start);
+    // The conversion of a field validates its bare value.
+    if (isString ? bytes[end - 1] != '"' : index < 0 || end == start || bytes[start] == '[') {
+      JsonScanner scanner = new JsonScanner(Text.wrap(bytes, start, last - start));
+      if (index < 0) {
+        scanner.skipValue();
+      } else {
+        scanValue(scanner, index);
+      }
+      return scanner.getPosition();
+    }
+    if (index >= 0) {
+      starts[index] = start;
+      ends[index] = end;
+    }
+    return end;
+  }
+
+  private void locateBySeparators(Text line, int last) {
+    byte[] bytes = array;
+    int offset = line.getOffset();
     clearFields();
     separators.markLine(line);
     int afterColon = offset + Long.numberOfTrailingZeros(separators.getBits(offset)) + 1;
@@ -91,10 +166,16 @@ final class JsonFieldIndex extends FieldIndex {
     int end = ends[index] - 1;
     return start <= end
             && array[start - 1] == '"'
-            && array[end] == '"'
-            && JsonScanner.skipPlainAscii(array, start, end) == end
+            && (hasVerifiedStrings
+                || (array[end] == '"' && JsonScanner.skipPlainAscii(array, start, end) == end))
         ? Text.wrap(array, start, end - start)
         : null;
+  }
+
+  @Override
+  @SuppressWarnings("deprecation") // This constructor is right for ASCII.
+  String convertPlainText(Text text) {
+    return new String(text.getArray(), 0, text.getOffset(), text.getLength());
   }
 
   private void clearFields() {

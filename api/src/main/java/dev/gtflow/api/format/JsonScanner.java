@@ -36,6 +36,12 @@ final class JsonScanner {
     return position;
   }
 
+  /** Skips whitespace, and returns the position after it. */
+  int findToken() {
+    peekToken();
+    return position;
+  }
+
   /** Consumes the start of an object, and returns whether it has a member. */
   boolean beginObject() {
     requireToken('{', "an object");

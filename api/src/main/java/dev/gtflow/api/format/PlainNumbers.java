@@ -111,7 +111,7 @@ final class PlainNumbers {
   }
 
   /** Sets the high bit of the first byte above 9, and of no earlier one. */
-  private static long markNonDigits(long digits) {
+  static long markNonDigits(long digits) {
     return ((digits + (0x7F - 9) * LOW_BITS) | digits) & HIGH_BITS;
   }
 

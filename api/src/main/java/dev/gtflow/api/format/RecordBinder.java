@@ -112,6 +112,13 @@ final class RecordBinder {
           index,
           field.scale());
     }
+    if (field.kind() == Schema.Kind.STRING
+        && type.getRecordComponents()[index].getType() == String.class) {
+      return MethodHandles.insertArguments(
+          lookup.findVirtual(FieldIndex.class, "readString", methodType(String.class, int.class)),
+          1,
+          index);
+    }
     MethodHandle reader =
         field.kind() == Schema.Kind.STRING
             ? MethodHandles.insertArguments(

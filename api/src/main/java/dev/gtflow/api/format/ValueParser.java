@@ -1,6 +1,7 @@
 package dev.gtflow.api.format;
 
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.codec.Words;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -11,16 +12,20 @@ import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.UUID;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Parses decimals, floats, ISO 8601 times and UUIDs. */
 final class ValueParser {
   /** Bounds a decimal's characters and exponent, since arithmetic on it is not linear in them. */
   private static final int MAX_DECIMAL_DIGITS = 200;
 
-  /** The usual form of a time, in which 0 stands for any digit. */
-  private static final String UTC_SECONDS = "0000-00-00T00:00:00Z";
+  /** The usual form of a time, in which 0 stands for any digit. Its fraction is optional. */
+  private static final byte[] UTC_FORM = Text.of("0000-00-00T00:00:00.000Z").toByteArray();
 
-  private static final String UTC_MILLIS = "0000-00-00T00:00:00.000Z";
+  private static final long DATE_FORM = Words.getWord(UTC_FORM, 0);
+  private static final long MINUTE_FORM = Words.getWord(UTC_FORM, Long.BYTES);
+  private static final long SECOND_FORM = Words.getWord(UTC_FORM, 2 * Long.BYTES);
+  private static final int FRACTION_LENGTH = ".000".length();
 
   private ValueParser() {}
 
@@ -45,8 +50,13 @@ final class ValueParser {
   }
 
   static Instant parseInstant(Text text) {
-    return parseText(
-        text, ValueParser::convertInstant, "a time with an offset, such as 2027-01-31T23:00:00Z");
+    Instant time = findUtcTime(text);
+    return time != null
+        ? time
+        : parseText(
+            text,
+            characters -> OffsetDateTime.parse(characters.replace(' ', 'T')).toInstant(),
+            "a time with an offset, such as 2027-01-31T23:00:00Z");
   }
 
   static LocalDate parseDate(Text text) {
@@ -66,30 +76,51 @@ final class ValueParser {
     return value;
   }
 
-  /** Spares the usual forms the field map that DateTimeFormatter builds for each value. */
-  private static Instant convertInstant(String text) {
-    boolean hasMillis = hasForm(text, UTC_MILLIS);
-    if (!hasMillis && !hasForm(text, UTC_SECONDS)) {
-      return OffsetDateTime.parse(text.replace(' ', 'T')).toInstant();
+  /**
+   * Returns null unless {@code text} is a valid time of the usual form. This spares that form the
+   * field map that DateTimeFormatter builds for each value.
+   */
+  static @Nullable Instant findUtcTime(Text text) {
+    boolean hasFraction = text.getLength() == UTC_FORM.length;
+    if (!hasFraction && text.getLength() != UTC_FORM.length - FRACTION_LENGTH) {
+      return null;
     }
-    return LocalDateTime.of(
-            Integer.parseInt(text, 0, 4, 10),
-            Integer.parseInt(text, 5, 7, 10),
-            Integer.parseInt(text, 8, 10, 10),
-            Integer.parseInt(text, 11, 13, 10),
-            Integer.parseInt(text, 14, 16, 10),
-            Integer.parseInt(text, 17, 19, 10),
-            hasMillis ? Integer.parseInt(text, 20, 23, 10) * 1_000_000 : 0)
-        .toInstant(ZoneOffset.UTC);
+    byte[] array = text.getArray();
+    long date = Words.getWord(array, text.getOffset()) ^ DATE_FORM;
+    long minute = Words.getWord(array, text.getOffset() + Long.BYTES) ^ MINUTE_FORM;
+    long lastWord = Words.getWord(array, text.getOffset() + text.getLength() - Long.BYTES);
+    // Without a fraction, the upper half of the last word is ":00Z".
+    long second = hasFraction ? lastWord ^ SECOND_FORM : (lastWord >>> 32) ^ 0x5A30303AL;
+    if (!hasDigits(date, 0x00FFFF00FFFFFFFFL)
+        || !hasDigits(minute, 0xFFFF00FFFF00FFFFL)
+        || !hasDigits(second, 0x00FFFFFF00FFFF00L)) {
+      return null;
+    }
+    try {
+      LocalDateTime time =
+          LocalDateTime.of(
+              100 * getPair(date, 0) + getPair(date, 2),
+              getPair(date, 5),
+              getPair(minute, 0),
+              getPair(minute, 3),
+              getPair(minute, 6),
+              getPair(second, 1));
+      long millis = 10L * getPair(second, 4) + ((second >>> 48) & 0xFF);
+      return Instant.ofEpochSecond(time.toEpochSecond(ZoneOffset.UTC), millis * 1_000_000);
+    } catch (DateTimeException e) {
+      return null;
+    }
   }
 
-  private static boolean hasForm(String text, String form) {
-    boolean matches = text.length() == form.length();
-    for (int index = 0; matches && index < form.length(); index++) {
-      char next = text.charAt(index);
-      matches = form.charAt(index) == (next >= '0' && next <= '9' ? '0' : next);
-    }
-    return matches;
+  /** Returns whether the bytes under {@code digitMask} are at most 9, and the others are 0. */
+  private static boolean hasDigits(long word, long digitMask) {
+    return ((word & ~digitMask) | PlainNumbers.markNonDigits(word)) == 0;
+  }
+
+  /** Returns the number of the two digits from byte {@code index} on. */
+  private static int getPair(long digits, int index) {
+    int pair = (int) (digits >>> (index * Byte.SIZE));
+    return 10 * (pair & 0xFF) + ((pair >>> Byte.SIZE) & 0xFF);
   }
 
   private static <T> T parseText(Text text, Function<String, T> parser, String expected) {
