@@ -102,7 +102,6 @@ public final class ControlPlane {
             replica,
             timeouts,
             settings.servers(),
-            settings.hasHotStandbys(),
             settings.profile().formatLevel());
     messenger.setFeatureLevel(replica::getFeatureLevel);
     follower =

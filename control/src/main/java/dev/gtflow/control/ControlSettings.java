@@ -13,10 +13,6 @@ import java.util.Set;
  *
  * @param servers on a bootstrap voter, all bootstrap voters; on any other node, some existing ones
  * @param failureTimeout the silence after which a node's tasks move; large clusters raise it
- * @param hasHotStandbys whether another node keeps a current copy of each task's state, so that a
- *     failover's stall does not grow with the state. It is off by default because it doubles state
- *     memory and decodes every checkpoint; turn it on for millions of keys. See
- *     journal/millions-of-keys.md.
  * @param pid shown by the status, as are {@code dataDirectory} and {@code httpUrl}
  */
 public record ControlSettings(
@@ -25,7 +21,6 @@ public record ControlSettings(
     NodeRole role,
     List<ServerAddress> servers,
     Duration failureTimeout,
-    boolean hasHotStandbys,
     long pid,
     String dataDirectory,
     String httpUrl,
@@ -65,7 +60,6 @@ public record ControlSettings(
       NodeRole role,
       List<ServerAddress> servers,
       Duration failureTimeout,
-      boolean hasHotStandbys,
       long pid,
       String dataDirectory,
       String httpUrl) {
@@ -75,7 +69,6 @@ public record ControlSettings(
         role,
         servers,
         failureTimeout,
-        hasHotStandbys,
         pid,
         dataDirectory,
         httpUrl,
@@ -84,15 +77,6 @@ public record ControlSettings(
 
   public ControlSettings withProfile(NodeProfile newProfile) {
     return new ControlSettings(
-        nodeId,
-        machine,
-        role,
-        servers,
-        failureTimeout,
-        hasHotStandbys,
-        pid,
-        dataDirectory,
-        httpUrl,
-        newProfile);
+        nodeId, machine, role, servers, failureTimeout, pid, dataDirectory, httpUrl, newProfile);
   }
 }

@@ -72,7 +72,6 @@ final class TestCluster {
                 startRole,
                 bootstrapVoters,
                 ControlSettings.DEFAULT_FAILURE_TIMEOUT,
-                /* hasHotStandbys= */ false,
                 0,
                 "",
                 "");

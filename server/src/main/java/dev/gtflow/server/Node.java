@@ -165,8 +165,7 @@ public final class Node {
                     metrics,
                     settings.source(),
                     environment.getMemoryBudget())),
-            settings.tasks(),
-            settings.control().hasHotStandbys());
+            settings.tasks());
 
     storage.setSyncDelayLimit(log -> taskHost.getMaxSyncDelayNanos(log.task().jobId()));
     control.setHealthSources(selfCheck::runCheck, taskHost::sampleLoads);

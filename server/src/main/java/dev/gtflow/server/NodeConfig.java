@@ -42,7 +42,6 @@ public record NodeConfig(
     Map<Permission, String> alternateTokens,
     Optional<TlsFiles> tls,
     Optional<Duration> failureTimeout,
-    boolean hasHotStandbys,
     Optional<Duration> checkpointInterval,
     Optional<Integer> maxFaultTolerance,
     Topology topology) {
@@ -87,11 +86,12 @@ public record NodeConfig(
             readTls(file, listenHost),
             file.findInteger("failure.timeout.ms", 500, MAX_DURATION_MILLIS)
                 .map(Duration::ofMillis),
-            file.findChoice("hot.standbys", List.of(true, false)).orElse(false),
             file.findInteger("checkpoint.interval.ms", 1, MAX_DURATION_MILLIS)
                 .map(Duration::ofMillis),
             file.findInteger("max.fault.tolerance", 0, StripeGroups.MAX_TOLERANCE_SETTING),
             file.findChoice("overlay", List.of(Topology.values())).orElse(Topology.AUTO));
+    // Files for earlier releases may have this setting, which no longer has an effect.
+    file.findChoice("hot.standbys", List.of(true, false));
     file.rejectUnknownKeys();
     return config;
   }

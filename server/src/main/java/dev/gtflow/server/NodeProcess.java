@@ -179,7 +179,6 @@ public final class NodeProcess {
                 config.role(),
                 config.servers(),
                 config.failureTimeout().orElse(ControlSettings.DEFAULT_FAILURE_TIMEOUT),
-                config.hasHotStandbys(),
                 ProcessHandle.current().pid(),
                 config.dataDirectory().toString(),
                 config.getHttpUrl(),

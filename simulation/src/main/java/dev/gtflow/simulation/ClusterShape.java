@@ -25,7 +25,6 @@ record ClusterShape(
     TaskSettings tasks,
     SourceSettings source,
     SinkSettings sink,
-    boolean hasHotStandbys,
     Topology topology) {
   /** With the smallest pages, the top indexes alone would exceed the limit of a large state. */
   private static final RunSettings SMALL_RUNS =
@@ -41,8 +40,7 @@ record ClusterShape(
       StorageSettings storage,
       TaskSettings tasks,
       SourceSettings source,
-      SinkSettings sink,
-      boolean hasHotStandbys) {
+      SinkSettings sink) {
     this(
         machineCount,
         workerCount,
@@ -53,7 +51,6 @@ record ClusterShape(
         tasks,
         source,
         sink,
-        hasHotStandbys,
         Topology.AUTO);
   }
 
@@ -68,8 +65,7 @@ record ClusterShape(
         StorageSettings.DEFAULT.withJournalFileBytes(128 << 10),
         TaskSettings.DEFAULT,
         SourceSettings.DEFAULT,
-        SinkSettings.DEFAULT,
-        /* hasHotStandbys= */ false);
+        SinkSettings.DEFAULT);
   }
 
   /** Returns the first, smallest choice of every size, without fusion. */
@@ -109,8 +105,7 @@ record ClusterShape(
         storage,
         tasks,
         random.nextBoolean() ? SourceSettings.DEFAULT : new SourceSettings(8 << 10, 100),
-        random.nextInt(4) == 3 ? SinkSettings.DEFAULT : new SinkSettings(1024, 16 << 10, 2048),
-        random.nextInt(4) == 3);
+        random.nextInt(4) == 3 ? SinkSettings.DEFAULT : new SinkSettings(1024, 16 << 10, 2048));
   }
 
   ClusterShape withStorage(StorageSettings newStorage) {
@@ -124,7 +119,6 @@ record ClusterShape(
         tasks,
         source,
         sink,
-        hasHotStandbys,
         topology);
   }
 
@@ -139,7 +133,6 @@ record ClusterShape(
         tasks,
         source,
         sink,
-        hasHotStandbys,
         topology);
   }
 
@@ -154,7 +147,6 @@ record ClusterShape(
         tasks,
         source,
         sink,
-        hasHotStandbys,
         newTopology);
   }
 
@@ -185,7 +177,6 @@ record ClusterShape(
         newTasks,
         source,
         sink,
-        hasHotStandbys,
         topology);
   }
 

@@ -326,15 +326,7 @@ final class SimulatedCluster {
       ServerAddress node, String machine, NodeRole role, List<ServerAddress> configuredServers) {
     ControlSettings control =
         new ControlSettings(
-            node.nodeId(),
-            machine,
-            role,
-            configuredServers,
-            shape.failureTimeout(),
-            shape.hasHotStandbys(),
-            0,
-            "",
-            "");
+            node.nodeId(), machine, role, configuredServers, shape.failureTimeout(), 0, "", "");
     NodeSettings settings =
         new NodeSettings(
             control,

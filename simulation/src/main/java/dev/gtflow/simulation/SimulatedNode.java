@@ -113,15 +113,7 @@ final class SimulatedNode {
     ControlSettings old = settings.control();
     ControlSettings control =
         new ControlSettings(
-            old.nodeId(),
-            old.machine(),
-            role,
-            servers,
-            old.failureTimeout(),
-            old.hasHotStandbys(),
-            0,
-            "",
-            "");
+            old.nodeId(), old.machine(), role, servers, old.failureTimeout(), 0, "", "");
     setControlSettings(control);
   }
 
@@ -130,15 +122,7 @@ final class SimulatedNode {
     ControlSettings old = settings.control();
     setControlSettings(
         new ControlSettings(
-                old.nodeId(),
-                machine,
-                old.role(),
-                old.servers(),
-                old.failureTimeout(),
-                old.hasHotStandbys(),
-                0,
-                "",
-                "")
+                old.nodeId(), machine, old.role(), old.servers(), old.failureTimeout(), 0, "", "")
             .withProfile(profile));
   }
 

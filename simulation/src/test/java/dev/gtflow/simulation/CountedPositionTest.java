@@ -335,7 +335,6 @@ class CountedPositionTest {
         ClusterShape.createSmallest(3).storage(),
         shape.tasks(),
         new SourceSettings(shape.source().queueBytes(), 8),
-        shape.sink(),
-        /* hasHotStandbys= */ false);
+        shape.sink());
   }
 }

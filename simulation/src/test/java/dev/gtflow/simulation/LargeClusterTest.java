@@ -130,8 +130,7 @@ class LargeClusterTest {
             StorageSettings.DEFAULT.withJournalFileBytes(128 << 10),
             TaskSettings.DEFAULT,
             SourceSettings.DEFAULT,
-            SinkSettings.DEFAULT,
-            /* hasHotStandbys= */ false));
+            SinkSettings.DEFAULT));
   }
 
   /** Injects a fault, and requires new output of every key within {@link #TIMEOUT}. */

@@ -224,8 +224,7 @@ class LargeStateTest {
                 new RunSettings(4 << 10, 8 << 10, 64 << 10, 2 << 20, 4, 1 << 20)),
             LIVE_BYTES / 10),
         SourceSettings.DEFAULT,
-        SinkSettings.DEFAULT,
-        /* hasHotStandbys= */ false);
+        SinkSettings.DEFAULT);
   }
 
   /** Emits how often each line has occurred before. */

@@ -91,7 +91,6 @@ class MessageLoadTest {
             TaskSettings.DEFAULT,
             SourceSettings.DEFAULT,
             SinkSettings.DEFAULT,
-            /* hasHotStandbys= */ false,
             TOPOLOGY));
   }
 

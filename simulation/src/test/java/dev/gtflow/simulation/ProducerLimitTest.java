@@ -68,7 +68,6 @@ class ProducerLimitTest {
         shape.storage(),
         shape.tasks(),
         new SourceSettings(shape.source().queueBytes(), 2),
-        shape.sink(),
-        /* hasHotStandbys= */ false);
+        shape.sink());
   }
 }

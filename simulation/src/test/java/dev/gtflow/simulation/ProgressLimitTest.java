@@ -92,8 +92,7 @@ class ProgressLimitTest {
             StorageSettings.DEFAULT.withJournalFileBytes(4 << 20),
             TASKS,
             SourceSettings.DEFAULT,
-            SinkSettings.DEFAULT,
-            /* hasHotStandbys= */ false),
+            SinkSettings.DEFAULT),
         this::defineJob,
         new DeployOptions(Map.of(), Optional.of(1), Map.of("store", 3), true, Map.of()));
   }

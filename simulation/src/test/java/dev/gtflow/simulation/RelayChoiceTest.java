@@ -29,8 +29,7 @@ class RelayChoiceTest {
               StorageSettings.DEFAULT.withJournalFileBytes(128 << 10),
               TaskSettings.DEFAULT,
               SourceSettings.DEFAULT,
-              SinkSettings.DEFAULT,
-              /* hasHotStandbys= */ false));
+              SinkSettings.DEFAULT));
 
   @Test
   void relaysRunNoTaskAndAreReplacedWhileTheyAreContended() {

@@ -14,7 +14,6 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Killed processes and destroyed machines. */
@@ -97,12 +96,9 @@ class CrashTest {
 
   @SlowTest
   @ParameterizedTest
-  @CsvSource({"true,false", "false,false", "false,true"})
-  void survivesRandomFaultsOfServersAndWorkersOverTls(
-      boolean isFusionEnabled, boolean hasHotStandbys) throws Exception {
-    scenario.startCluster(
-        ClusterLayout.withFreePorts(8, 5),
-        Map.of("tls", "true", "hot.standbys", Boolean.toString(hasHotStandbys)));
+  @ValueSource(booleans = {true, false})
+  void survivesRandomFaultsOfServersAndWorkersOverTls(boolean isFusionEnabled) throws Exception {
+    scenario.startCluster(ClusterLayout.withFreePorts(8, 5), Map.of("tls", "true"));
     scenario.startSteadyLoad(isFusionEnabled);
     FaultSchedule schedule = new FaultSchedule();
     schedule.kind = FaultSchedule.Kind.RANDOM;

@@ -8,7 +8,6 @@ import dev.gtflow.control.metadata.Timeouts;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
-import dev.gtflow.protocol.cluster.StandbyPlacement;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import java.util.ArrayList;
@@ -37,7 +36,6 @@ final class Placement {
 
   /** Why a node suits a task, best first. */
   private enum Affinity {
-    HOT_STANDBY,
     /** It has the code compiled and the connections open, so broken ones are reported already. */
     SAME_GROUP,
     SAME_JOB,
@@ -56,7 +54,6 @@ final class Placement {
   private final BiFunction<NodeInfo, Long, Condition> clientConditions;
   private final ToIntFunction<TaskId> busyPermille;
   private final Set<String> relayIds;
-  private final boolean hasHotStandbys;
   private final boolean isSparse;
   private final Map<String, NodeLoad> loads = new LinkedHashMap<>();
   private final List<Group> groups = new ArrayList<>();
@@ -75,14 +72,12 @@ final class Placement {
       BiFunction<NodeInfo, Long, Condition> clientConditions,
       ToDoubleFunction<String> capacities,
       ToIntFunction<TaskId> busyPermille,
-      Set<String> relayIds,
-      boolean hasHotStandbys) {
+      Set<String> relayIds) {
     this.relayIds = relayIds;
     this.metadata = metadata;
     isSparse = metadata.getNodeTable().listServers().size() >= Timeouts.MIN_SPARSE_SERVER_COUNT;
     this.clientConditions = clientConditions;
     this.busyPermille = busyPermille;
-    this.hasHotStandbys = hasHotStandbys;
     Map<String, NodeLoad.MachineLoad> machines = new HashMap<>();
     for (NodeRecord record : metadata.getNodeTable().getRecords()) {
       NodeInfo node = record.info();
@@ -210,22 +205,6 @@ final class Placement {
             .getJobTable()
             .findAssignment(task)
             .flatMap(assignment -> metadata.getNodeTable().findNode(assignment.nodeId()));
-    boolean isLargeState = StandbyPlacement.isLargeState(metadata.getResidentStateBytes(task));
-    NodeLoad standby =
-        previous
-            .filter(
-                node -> (hasHotStandbys || isLargeState) && group.kind() == TaskGroup.Kind.CHAIN)
-            .flatMap(
-                node ->
-                    StandbyPlacement.chooseNode(
-                        task, node, loads.values().stream().map(load -> load.node).toList()))
-            .map(node -> loads.get(node.id()))
-            .orElse(null);
-    // Restoring large state elsewhere costs more than the pauses that its copy causes.
-    int standbyRank =
-        standby == null || (isLargeState && standby.condition == Condition.DELAYED)
-            ? Condition.HEALTHY.rank
-            : standby.condition.rank;
     // If the previous owner has restarted already, other owners may be restarting unnoticed.
     boolean isFailover =
         owner == null
@@ -238,9 +217,9 @@ final class Placement {
     Function<NodeLoad, Affinity> hostAffinity =
         load -> prefersHosts ? findHostAffinity(group, load) : Affinity.NONE;
     return Comparator.<NodeLoad, Boolean>comparing(load -> load == owner)
-        .thenComparingInt(load -> load == standby ? standbyRank : getTargetRank(group, load))
+        .thenComparingInt(load -> getTargetRank(group, load))
         .thenComparing(load -> !load.hasRoomFor(taskStateBytes))
-        .thenComparing(load -> load == standby ? Affinity.HOT_STANDBY : hostAffinity.apply(load))
+        .thenComparing(hostAffinity)
         // Every node fetches the jar at once, and a server already has more connections.
         .thenComparing(
             load -> group.kind() == TaskGroup.Kind.ARTIFACT && load.node.role() != NodeRole.SERVER)

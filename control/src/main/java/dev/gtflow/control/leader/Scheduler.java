@@ -32,8 +32,7 @@ final class Scheduler {
             health::getClientCondition,
             health::getCapacity,
             health::getBusyPermille,
-            RelayFinder.findRelayIds(context.replica()),
-            context.hasHotStandbys());
+            RelayFinder.findRelayIds(context.replica()));
     placement.moveDisplacedTasks();
     preparer.removeObsolete(
         draft,

@@ -25,7 +25,6 @@ public record ControlContext(
     Replica replica,
     Timeouts timeouts,
     List<ServerAddress> seeds,
-    boolean hasHotStandbys,
     int formatLevel) {
   /** The label under which the controller counts stale epochs. */
   public static final String COMPONENT = "controller";

@@ -70,7 +70,6 @@ class ProberTest {
             new Replica(process.getMainLoop(), process.getAddress().host(), startId),
             new Timeouts(ControlSettings.DEFAULT_FAILURE_TIMEOUT),
             List.of(),
-            /* hasHotStandbys= */ false,
             FormatLevel.CURRENT));
   }
 }

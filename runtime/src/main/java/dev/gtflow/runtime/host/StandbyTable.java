@@ -1,52 +1,35 @@
 package dev.gtflow.runtime.host;
 
 import dev.gtflow.protocol.cluster.ClusterView;
-import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.PrepareMove;
-import dev.gtflow.protocol.cluster.StandbyPlacement;
-import dev.gtflow.protocol.cluster.TaskAssignment;
-import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.spec.TaskSpec;
-import dev.gtflow.runtime.state.StateMemory;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
-/** This node's standbys: those for planned moves, and the hot ones. Main loop only. */
+/** The standbys that prepare planned moves to this node. Main loop only. */
 final class StandbyTable {
-  private static final long REVIEW_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final NodeServices services;
   private final ClusterView cluster;
-  private final StateMemory stateMemory;
   private final BiFunction<TaskId, Long, Optional<TaskSpec>> specFactory;
   private final Function<TaskSpec, Standby> standbyFactory;
   private final Map<TaskId, Standby> standbys = new LinkedHashMap<>();
-
-  /** The owner's epoch of each task whose hot standby belongs on this node. */
-  private Map<TaskId, Long> hotEpochs = Map.of();
-
-  /** The owner's epoch of each task whose copy was discarded for lack of memory. */
-  private final Map<TaskId, Long> oversizedEpochs = new LinkedHashMap<>();
 
   private long historyId;
 
   StandbyTable(
       NodeServices services,
-      StateMemory stateMemory,
       BiFunction<TaskId, Long, Optional<TaskSpec>> specFactory,
       Function<TaskSpec, Standby> standbyFactory) {
     this.services = services;
-    this.stateMemory = stateMemory;
     this.specFactory = specFactory;
     this.standbyFactory = standbyFactory;
     cluster = services.cluster();
@@ -86,32 +69,6 @@ final class StandbyTable {
     }
   }
 
-  /**
-   * Starts and discards hot standbys as {@link StandbyPlacement} assigns them. Without {@code
-   * includesAllTasks}, only tasks with large state get one.
-   */
-  void updateHotStandbys(boolean includesAllTasks) {
-    Map<TaskId, Long> previousEpochs = hotEpochs;
-    hotEpochs = new LinkedHashMap<>();
-    oversizedEpochs.entrySet().removeIf(entry -> !isRemoteEpoch(entry.getKey(), entry.getValue()));
-    for (JobInfo job : cluster.getJobs()) {
-      job.groups().stream()
-          .filter(group -> group.kind() == TaskGroup.Kind.CHAIN)
-          .flatMap(group -> group.listRoutedTasks(job.id()).stream())
-          .flatMap(task -> cluster.findAssignment(task).stream())
-          .filter(owner -> includesAllTasks || shouldCopyLargeState(owner))
-          .filter(this::isHotStandbyLocal)
-          .forEach(owner -> hotEpochs.put(owner.task(), owner.epoch()));
-    }
-    for (Standby standby : List.copyOf(standbys.values())) {
-      TaskId task = standby.getSpec().id();
-      if (previousEpochs.containsKey(task) && !hotEpochs.containsKey(task)) {
-        discardStandby(standby, "its copy belongs on another node");
-      }
-    }
-    hotEpochs.forEach(this::startStandby);
-  }
-
   void discardJobStandbys(long jobId, String reason) {
     List.copyOf(standbys.values()).stream()
         .filter(standby -> standby.getSpec().id().jobId() == jobId)
@@ -120,32 +77,6 @@ final class StandbyTable {
 
   void close() {
     standbys.values().forEach(standby -> standby.discard("the node is stopping"));
-  }
-
-  /** The copy must leave a quarter of the limit free, beside this node's tasks and other copies. */
-  private boolean shouldCopyLargeState(TaskAssignment owner) {
-    long stateBytes = cluster.getResidentStateBytes(owner.task());
-    if (!StandbyPlacement.isLargeState(stateBytes) || oversizedEpochs.containsKey(owner.task())) {
-      return false;
-    }
-    long usedBytes =
-        Stream.concat(
-                cluster.getLocalAssignments().stream().map(TaskAssignment::task),
-                hotEpochs.keySet().stream())
-            .mapToLong(cluster::getResidentStateBytes)
-            .sum();
-    return cluster
-        .findNode(cluster.getLocalNodeId())
-        .filter(node -> usedBytes + stateBytes <= node.profile().stateLimitBytes() / 4 * 3)
-        .isPresent();
-  }
-
-  private boolean isHotStandbyLocal(TaskAssignment assignment) {
-    return cluster
-        .findNode(assignment.nodeId())
-        .flatMap(owner -> StandbyPlacement.chooseNode(assignment.task(), owner, cluster.getNodes()))
-        .filter(node -> node.id().equals(cluster.getLocalNodeId()))
-        .isPresent();
   }
 
   private void startStandby(TaskId task, long ownerEpoch) {
@@ -162,22 +93,10 @@ final class StandbyTable {
 
   private void addStandby(Standby standby) {
     standbys.put(standby.getSpec().id(), standby);
-    reviewStandby(standby, services.getMainLoop().nowNanos() + 2 * PrepareMove.TIMEOUT_NANOS);
-  }
-
-  /** A hot standby must not pause the input of running tasks. Any other one expires. */
-  private void reviewStandby(Standby standby, long expiryNanos) {
-    TaskId task = standby.getSpec().id();
-    if (hotEpochs.containsKey(task) && stateMemory.isScarce()) {
-      oversizedEpochs.put(task, standby.getSpec().epoch() - 1);
-      discardStandby(standby, "the keyed state of this node is near its limit");
-    } else if (!hotEpochs.containsKey(task) && services.getMainLoop().nowNanos() >= expiryNanos) {
-      discardStandby(standby, "its move has expired");
-    } else if (standbys.get(task) == standby) {
-      services
-          .getMainLoop()
-          .schedule(REVIEW_INTERVAL_NANOS, () -> reviewStandby(standby, expiryNanos));
-    }
+    services
+        .getMainLoop()
+        .schedule(
+            2 * PrepareMove.TIMEOUT_NANOS, () -> discardStandby(standby, "its move has expired"));
   }
 
   private void discardStandby(Standby standby, String reason) {

@@ -51,25 +51,22 @@ public final class TaskHost {
   private final Map<Long, LatencyBudget> budgetsByJob = new HashMap<>();
   private final StandbyTable standbys;
   private final JobEvictor evictor;
-  private final boolean hasHotStandbys;
 
   public TaskHost(
       NodeServices services,
       JobCodeLoader codeLoader,
       List<TaskPlugin> plugins,
-      TaskSettings settings,
-      boolean hasHotStandbys) {
+      TaskSettings settings) {
     this.services = services;
     this.codeLoader = codeLoader;
     this.plugins = List.copyOf(plugins);
     this.settings = settings;
-    this.hasHotStandbys = hasHotStandbys;
     tasks = new LocalTasks(services.getMainLoop());
     stateMemory = new StateMemory(settings.stateMemoryBytes());
     replayLimiter =
         new ReplayLimiter(
             services.getMainLoop(), services.environment().getMemoryBudget().getLimitBytes());
-    standbys = new StandbyTable(services, stateMemory, this::createSpec, this::createStandby);
+    standbys = new StandbyTable(services, this::createSpec, this::createStandby);
     evictor = new JobEvictor(services, codeLoader, tasks, standbys);
     frameDispatcher = new FrameDispatcher(services, tasks);
     flusher = new JobFlusher(services, tasks);
@@ -180,7 +177,7 @@ public final class TaskHost {
         });
     evictor.resumeIfTasksLeft();
     standbys.discardOutdatedStandbys();
-    standbys.updateHotStandbys(hasHotStandbys);
+
     tasks.getAll().forEach(TaskHandle::updatePhase);
     tasks.getAll().forEach(TaskHandle::updateLayouts);
     tasks.getAll().forEach(TaskHandle::updateReceivers);

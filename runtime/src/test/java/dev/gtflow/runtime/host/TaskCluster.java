@@ -203,8 +203,7 @@ final class TaskCluster {
             services,
             ignored -> CompletableFuture.completedFuture(code),
             List.of(workload),
-            settings,
-            /* hasHotStandbys= */ false);
+            settings);
     host.start();
     return new Node(process, view, host, services.messenger());
   }

@@ -382,11 +382,7 @@ public final class CopyJobCluster {
             .map(pluginDecorator)
             .toList();
     new TaskHost(
-            services,
-            unused -> CompletableFuture.completedFuture(CODE),
-            plugins,
-            TASK_SETTINGS,
-            /* hasHotStandbys= */ false)
+            services, unused -> CompletableFuture.completedFuture(CODE), plugins, TASK_SETTINGS)
         .start();
     new RouteService(
             process.getMainLoop(), messenger, view, () -> !isolatedNodeIds.contains(nodeId))

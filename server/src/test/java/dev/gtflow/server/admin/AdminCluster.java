@@ -61,35 +61,28 @@ public final class AdminCluster {
   private final Map<String, SimulatedProcess> processes = new TreeMap<>();
   private final Map<String, Node> nodes = new TreeMap<>();
   private final Map<String, NodeProfile> profiles = new TreeMap<>();
-  private final boolean hasHotStandbys;
   private final TaskSettings taskSettings;
   private final Job job;
 
   public AdminCluster(long seed) {
-    this(seed, /* hasHotStandbys= */ false, TaskSettings.DEFAULT);
+    this(seed, TaskSettings.DEFAULT);
   }
 
-  AdminCluster(long seed, boolean hasHotStandbys, TaskSettings taskSettings) {
-    this(seed, hasHotStandbys, taskSettings, unused -> new SumJob());
+  AdminCluster(long seed, TaskSettings taskSettings) {
+    this(seed, taskSettings, unused -> new SumJob());
   }
 
-  AdminCluster(
-      long seed,
-      boolean hasHotStandbys,
-      TaskSettings taskSettings,
-      Function<Simulator, Job> jobFactory) {
-    this(seed, hasHotStandbys, taskSettings, jobFactory, NodeProfile.DEFAULT);
+  AdminCluster(long seed, TaskSettings taskSettings, Function<Simulator, Job> jobFactory) {
+    this(seed, taskSettings, jobFactory, NodeProfile.DEFAULT);
   }
 
   AdminCluster(
       long seed,
-      boolean hasHotStandbys,
       TaskSettings taskSettings,
       Function<Simulator, Job> jobFactory,
       NodeProfile profile) {
     servers.forEach(server -> profiles.put(server.nodeId(), profile));
     this.taskSettings = taskSettings;
-    this.hasHotStandbys = hasHotStandbys;
     simulator = new Simulator(seed);
     job = jobFactory.apply(simulator);
     servers.forEach(server -> startNode(server.nodeId(), simulator.createDisk()));
@@ -239,7 +232,6 @@ public final class AdminCluster {
             NodeRole.SERVER,
             servers,
             ControlSettings.DEFAULT_FAILURE_TIMEOUT,
-            hasHotStandbys,
             1,
             "",
             "",

@@ -28,8 +28,7 @@ class AllocatingTaskTest {
   /** For each of the next calls, the time until it is aborted. Further calls succeed. */
   private final Queue<Duration> callDurations = new ArrayDeque<>();
 
-  private final AdminCluster cluster =
-      new AdminCluster(1, /* hasHotStandbys= */ false, TaskSettings.DEFAULT, this::createJob);
+  private final AdminCluster cluster = new AdminCluster(1, TaskSettings.DEFAULT, this::createJob);
 
   private CompletableFuture<Void> sent = new CompletableFuture<>();
 

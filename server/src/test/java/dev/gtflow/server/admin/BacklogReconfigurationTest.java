@@ -42,8 +42,7 @@ class BacklogReconfigurationTest {
 
   private final AtomicBoolean isFactoryBroken = new AtomicBoolean();
   private final AtomicBoolean isSlow = new AtomicBoolean(true);
-  private final AdminCluster cluster =
-      new AdminCluster(1, false, TaskSettings.DEFAULT, this::createJob);
+  private final AdminCluster cluster = new AdminCluster(1, TaskSettings.DEFAULT, this::createJob);
 
   /** "K" is a key that differs from the source's, and "!" one whose selector throws. */
   @ParameterizedTest

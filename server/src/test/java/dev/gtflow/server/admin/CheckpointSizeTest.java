@@ -26,7 +26,6 @@ class CheckpointSizeTest {
     AdminCluster cluster =
         new AdminCluster(
             1,
-            false,
             TaskSettings.DEFAULT.limitToHeap(HEAP_BYTES),
             simulator -> createJob(simulator, stateKind));
     cluster.awaitResult(cluster.deployJob(Map.of()));

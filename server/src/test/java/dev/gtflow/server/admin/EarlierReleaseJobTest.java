@@ -63,7 +63,7 @@ class EarlierReleaseJobTest {
 
   private final List<Wiring> versions = new ArrayList<>(List.of(lines -> lines));
   private AdminCluster cluster =
-      new AdminCluster(1, false, TaskSettings.DEFAULT, simulator -> this::defineJob);
+      new AdminCluster(1, TaskSettings.DEFAULT, simulator -> this::defineJob);
 
   @Test
   void deduplicateBehindAnOrderOfArrivalDropsOnlyRepeats() {

@@ -30,7 +30,7 @@ class EventTimeUpgradeTest {
   private static final int CUSTOMER_COUNT = 20;
 
   private final AdminCluster cluster =
-      new AdminCluster(1, false, TaskSettings.DEFAULT, simulator -> new InvoiceJob());
+      new AdminCluster(1, TaskSettings.DEFAULT, simulator -> new InvoiceJob());
 
   @ParameterizedTest
   @CsvSource({"'',false", "sort,false", "sort,true"})

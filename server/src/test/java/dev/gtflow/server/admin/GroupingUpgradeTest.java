@@ -45,7 +45,7 @@ class GroupingUpgradeTest {
 
   private final Set<String> parsedLines = new HashSet<>();
   private final AdminCluster cluster =
-      new AdminCluster(1, false, TaskSettings.DEFAULT, simulator -> this::defineJob);
+      new AdminCluster(1, TaskSettings.DEFAULT, simulator -> this::defineJob);
 
   @ParameterizedTest
   @ValueSource(strings = {"parse", "split", "bill", "round", "selector"})

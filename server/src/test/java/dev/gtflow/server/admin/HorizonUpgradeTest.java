@@ -32,7 +32,6 @@ class HorizonUpgradeTest {
   private final AdminCluster cluster =
       new AdminCluster(
           1,
-          false,
           TaskSettings.DEFAULT,
           simulator -> (pipeline, parameters) -> defineJob(pipeline, parameters, simulator));
 

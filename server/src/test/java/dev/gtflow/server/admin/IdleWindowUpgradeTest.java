@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 /** Allowed regroupings of an {@link InvoiceJob} whose windows close by idle timers. */
 class IdleWindowUpgradeTest {
   private final AdminCluster cluster =
-      new AdminCluster(1, false, TaskSettings.DEFAULT, simulator -> new InvoiceJob());
+      new AdminCluster(1, TaskSettings.DEFAULT, simulator -> new InvoiceJob());
 
   @Test
   void idleWindowsWithUnchangedKeysPassAnUnfusedMap() {

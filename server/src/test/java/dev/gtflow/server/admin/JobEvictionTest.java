@@ -83,7 +83,7 @@ class JobEvictionTest {
                     output)
                 .get(output)
                 .writeTo("sums", type);
-    AdminCluster shuffled = new AdminCluster(1, false, TaskSettings.DEFAULT, simulator -> job);
+    AdminCluster shuffled = new AdminCluster(1, TaskSettings.DEFAULT, simulator -> job);
     shuffled.awaitResult(
         shuffled.admin.deployJob(
             AdminCluster.JOB,

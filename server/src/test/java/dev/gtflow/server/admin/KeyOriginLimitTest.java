@@ -21,10 +21,7 @@ class KeyOriginLimitTest {
 
   private final AdminCluster cluster =
       new AdminCluster(
-          1,
-          false,
-          TaskSettings.DEFAULT.limitToHeap(5 << 19),
-          simulator -> KeyOriginLimitTest::defineJob);
+          1, TaskSettings.DEFAULT.limitToHeap(5 << 19), simulator -> KeyOriginLimitTest::defineJob);
 
   @Test
   void originsSpillAndTheirTasksCanBeRepartitioned() {

@@ -19,7 +19,7 @@ class LargeStateTest {
   private static final int KEY_COUNT = 15_000;
 
   private final AdminCluster cluster =
-      new AdminCluster(1, /* hasHotStandbys= */ true, TaskSettings.DEFAULT.limitToHeap(1 << 20));
+      new AdminCluster(1, TaskSettings.DEFAULT.limitToHeap(1 << 20));
 
   LargeStateTest() {
     cluster.awaitResult(cluster.deployJob(Map.of()));
@@ -111,9 +111,7 @@ class LargeStateTest {
   }
 
   private static AdminCluster deploySinglePartition() {
-    AdminCluster large =
-        new AdminCluster(
-            1, /* hasHotStandbys= */ false, TaskSettings.DEFAULT.limitToHeap(16 << 20));
+    AdminCluster large = new AdminCluster(1, TaskSettings.DEFAULT.limitToHeap(16 << 20));
     large.awaitResult(
         large.admin.deployJob(
             AdminCluster.JOB,

@@ -149,8 +149,7 @@ class MigrationTest {
   }
 
   private static AdminCluster deployEvolvingJob() {
-    AdminCluster cluster =
-        new AdminCluster(1, false, TaskSettings.DEFAULT, unused -> new EvolvingJob());
+    AdminCluster cluster = new AdminCluster(1, TaskSettings.DEFAULT, unused -> new EvolvingJob());
     cluster.awaitResult(cluster.deployJob(Map.of()));
     return cluster;
   }

@@ -86,7 +86,7 @@ class NodeFaultTest {
                       return new SumJob.Sum(line.toString(), 1);
                     })
                 .writeTo("sums", Guarantee.unordered().exactlyOnce());
-    AdminCluster failing = new AdminCluster(1, false, TaskSettings.DEFAULT, simulator -> job);
+    AdminCluster failing = new AdminCluster(1, TaskSettings.DEFAULT, simulator -> job);
     failing.awaitResult(failing.deployJob(Map.of()));
     CompletableFuture<Void> sent = failing.sendLines("key\u001b");
     failing.simulator.runFor(Duration.ofSeconds(5));
@@ -121,7 +121,7 @@ class NodeFaultTest {
                   })
               .writeTo("sums", Guarantee.unordered().exactlyOnce());
         };
-    AdminCluster failing = new AdminCluster(1, false, TaskSettings.DEFAULT, simulator -> job);
+    AdminCluster failing = new AdminCluster(1, TaskSettings.DEFAULT, simulator -> job);
     failing.awaitResult(failing.deployJob(Map.of()));
     CompletableFuture<Void> sent = failing.sendLines("key");
 
@@ -165,7 +165,7 @@ class NodeFaultTest {
                   })
               .writeTo("sums", Guarantee.unordered().exactlyOnce());
         };
-    AdminCluster failing = new AdminCluster(1, false, TaskSettings.DEFAULT, simulator -> job);
+    AdminCluster failing = new AdminCluster(1, TaskSettings.DEFAULT, simulator -> job);
     failing.awaitResult(failing.deployJob(Map.of()));
     CompletableFuture<Void> sent = failing.sendLines("key");
     failing.simulator.runFor(Duration.ofSeconds(20));

@@ -283,7 +283,7 @@ class ReconfigurationTest {
 
   private static AdminCluster createCluster(long seed) {
     return new AdminCluster(
-        seed, false, TaskSettings.DEFAULT.limitToHeap(32 << 20), ReconfigurationTest::createJob);
+        seed, TaskSettings.DEFAULT.limitToHeap(32 << 20), ReconfigurationTest::createJob);
   }
 
   private static Job createJob(Simulator simulator) {

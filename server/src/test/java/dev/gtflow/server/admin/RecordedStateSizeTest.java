@@ -64,7 +64,6 @@ class RecordedStateSizeTest {
     AdminCluster cluster =
         new AdminCluster(
             1,
-            false,
             TaskSettings.DEFAULT,
             simulator -> RecordedStateSizeTest::defineJob,
             new NodeProfile("", 1, 10 << 20));

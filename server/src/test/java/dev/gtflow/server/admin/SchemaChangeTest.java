@@ -110,7 +110,6 @@ class SchemaChangeTest {
   private final AdminCluster cluster =
       new AdminCluster(
           1,
-          false,
           TaskSettings.DEFAULT,
           unused ->
               (pipeline, parameters) ->

@@ -21,10 +21,7 @@ import org.junit.jupiter.api.Test;
 class StateLimitTest {
   private final AdminCluster cluster =
       new AdminCluster(
-          1,
-          false,
-          TaskSettings.DEFAULT.limitToHeap(5 << 19),
-          simulator -> StateLimitTest::defineJob);
+          1, TaskSettings.DEFAULT.limitToHeap(5 << 19), simulator -> StateLimitTest::defineJob);
 
   @Test
   void largeValuesSpillAndTheTaskContinues() {

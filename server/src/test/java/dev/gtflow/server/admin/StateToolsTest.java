@@ -184,7 +184,7 @@ class StateToolsTest {
               .get(OUTPUT)
               .writeTo("out", type);
         };
-    AdminCluster cluster = new AdminCluster(1, false, TaskSettings.DEFAULT, unused -> job);
+    AdminCluster cluster = new AdminCluster(1, TaskSettings.DEFAULT, unused -> job);
     cluster.awaitResult(cluster.deployJob(Map.of()));
     sendLine(cluster);
     return cluster;

@@ -28,7 +28,7 @@ class UpgradeLimitTest {
   private static final Output<SumJob.Sum> COUNTS = Output.of("counts", SumJob.Sum.class);
 
   private final AdminCluster cluster =
-      new AdminCluster(1, false, TaskSettings.DEFAULT, UpgradeLimitTest::createJob);
+      new AdminCluster(1, TaskSettings.DEFAULT, UpgradeLimitTest::createJob);
 
   @Test
   void refusesToDecodeAFusedBacklogWithAnotherSchema() {
