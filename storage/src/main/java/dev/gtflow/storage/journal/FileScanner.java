@@ -50,30 +50,31 @@ final class FileScanner implements Closeable {
   }
 
   /**
-   * Returns the total length of the batches in which every copy of the header and the metadata is
-   * intact. It reads the file once, in ascending order.
+   * Returns the total length of the leading batches in which every copy of the header and the
+   * metadata is intact. It reads the file once, in ascending order, and decodes no metadata.
    */
   long countIntactBytes() throws IOException {
-    long byteCount = 0;
-    for (StoredBatch batch = findBatch(0); batch != null; batch = findBatch(batch.getEndOffset())) {
-      byteCount += hasIntactMetadata(batch) ? batch.header().batchLength() : 0;
+    long offset = 0;
+    for (BatchHeader header = readHeader(0);
+        header != null && hasIntactMetadata(header, offset);
+        header = readHeader(offset)) {
+      offset += header.batchLength();
     }
-    return byteCount;
+    return offset;
   }
 
-  /** Returns whether every copy of the batch's header and metadata is intact. */
-  private boolean hasIntactMetadata(StoredBatch batch) throws IOException {
-    BatchHeader header = batch.header();
-    if (!header.equals(readHeader(batch.offset()))) {
+  /** Returns whether both metadata copies and the second header of a batch are intact. */
+  private boolean hasIntactMetadata(BatchHeader header, long offset) throws IOException {
+    long endOffset = offset + header.batchLength();
+    if (endOffset > length) {
       return false;
     }
     for (long start : listMetadataStarts(header)) {
-      if (readMetadata(header, batch.offset(), start) == null) {
+      if (readMetadata(header, offset, start) == null) {
         return false;
       }
     }
-    return header.format() == FileFormat.V1
-        || header.equals(readSecondHeader(batch.getEndOffset()));
+    return header.format() == FileFormat.V1 || header.equals(readSecondHeader(endOffset));
   }
 
   /** Returns whether the write of the journal's last batch was interrupted. */
