@@ -90,7 +90,12 @@ final class NodeLoad {
     return busyPermille >= Tuning.BUSY_STEP_PERMILLE;
   }
 
-  boolean hasLightPair() {
+  /** Includes tasks that have not reported their load yet, as after a failover. */
+  boolean hasFewLightTasks() {
+    return chainTaskCount <= Tuning.MAX_KEPT_LIGHT_TASK_COUNT && !isBusy();
+  }
+
+  private boolean hasLightPair() {
     return chainTaskCount == 2 && busyPermille > 0 && !isBusy();
   }
 

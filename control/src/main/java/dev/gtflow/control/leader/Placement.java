@@ -263,15 +263,15 @@ final class Placement {
   }
 
   private boolean rebalanceTask(Group group, NodeLoad target, Predicate<TaskId> isPinned) {
-    // Among many servers a move stalls its keys for seconds, and gains a light pair nothing.
-    boolean keepsLightPairs = isSparse && group.kind() == TaskGroup.Kind.CHAIN;
+    // Among many servers a move stalls its keys for seconds, and gains light tasks nothing.
+    boolean keepsLightTasks = isSparse && group.kind() == TaskGroup.Kind.CHAIN;
     Optional<TaskId> heaviest =
         group.tasks().stream()
             .filter(
                 task ->
                     owners.containsKey(task)
                         && target.staysLighterThan(owners.get(task), group.kind())
-                        && !(keepsLightPairs && owners.get(task).hasLightPair())
+                        && !(keepsLightTasks && owners.get(task).hasFewLightTasks())
                         && (!isAvoided(target) || owners.get(task).isBusy())
                         && target.hasRoomFor(getStateBytes(task))
                         && !isPinned.test(task))

@@ -31,7 +31,13 @@ record CheckpointSchedule(long sourceNanos, long downstreamNanos, long phaseNano
     long phaseNanos = (taskCount > ScheduleRules.MAX_NARROW_FAN_OUT ? 2 : 1) * baseNanos / 5;
     if (isRelayed && stripeWidth > MAX_NARROW_STRIPE_WIDTH) {
       // The writes of a tick then do not depend on the stripe's width.
-      return new CheckpointSchedule(baseNanos, baseNanos / 2, phaseNanos);
+      // A large job's ticks wait for late batches, so they need no margin; see InputRounds.
+      return new CheckpointSchedule(
+          baseNanos,
+          baseNanos / 2,
+          taskCount > ScheduleRules.MAX_NARROW_FAN_OUT
+              ? MILLISECONDS.toNanos(Integer.getInteger("gtflow.phaseMillis", 0))
+              : phaseNanos);
     }
     boolean hasManyShards =
         (long) taskCount * stripeWidth > (long) MAX_UNSCALED_SHARD_COUNT * serverCount;

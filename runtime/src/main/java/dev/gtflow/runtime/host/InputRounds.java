@@ -1,9 +1,9 @@
 package dev.gtflow.runtime.host;
 
 /**
- * Counts a source task's batches in each round, the interval that starts when producers send. A
- * producer with hundreds of tasks may need longer than the ticks' phase to reach them all, and a
- * batch that misses its tick would wait for a whole interval. See journal/late-batches.md.
+ * Counts a source task's batches in each round, the interval around a tick. A producer with
+ * hundreds of tasks, or with another clock, may reach some of them late, and a batch that misses
+ * its tick would wait for a whole interval. See journal/late-batches.md.
  */
 final class InputRounds {
   private long roundIndex = Long.MIN_VALUE;

@@ -245,7 +245,7 @@ public final class TaskHost {
                     CheckpointSchedule.computeIntervalLimitNanos(
                         stripeWidth, services.logService().getCommitLatencyNanos())),
             hasSource && spec.countChainTasks() > ScheduleRules.MAX_NARROW_FAN_OUT
-                ? schedule.phaseNanos()
+                ? intervalNanos / 2
                 : 0);
     TaskHandle handle = new TaskHandle(spec, services, stateMemory, replayLimiter, ticks, follower);
     handle.start(

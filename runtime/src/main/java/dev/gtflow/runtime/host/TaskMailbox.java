@@ -27,8 +27,6 @@ final class TaskMailbox {
   /** A loop that polls its sockets rarely may find the next input only when this timer fires. */
   private static final int MAX_IDLE_TICK_COUNT = 4;
 
-  private static final boolean AWAITS = !Boolean.getBoolean("gtflow.ignoresLateBatches");
-
   private record HeldAction(Runnable action, int byteCount) {}
 
   private record Recipient(Executor taskLoop, Runnable onTick) {}
@@ -148,7 +146,6 @@ final class TaskMailbox {
   private void handleTickTimer() {
     isTickScheduled = false;
     if (lateTickTimer == null
-        && AWAITS
         && tickIntervalNanos == ticks.intervalNanos()
         && rounds.isIncomplete(ticks.getRoundIndex(mainLoop.nowNanos()))) {
       lateTickTimer = mainLoop.schedule(ticks.intervalNanos() / 2, this::deliverLateTick);

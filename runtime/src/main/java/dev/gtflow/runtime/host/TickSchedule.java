@@ -10,8 +10,8 @@ import java.util.function.LongSupplier;
  * @param clockOffset returns that clock minus the monotonic one, less the phase, in nanoseconds
  * @param intervalLimit returns the length up to which the interval is doubled. The remaining ticks
  *     stay aligned.
- * @param roundPhaseNanos how long before a tick the producers send, if they do so once in each
- *     interval; otherwise 0
+ * @param roundPhaseNanos how long before a tick its round of batches begins, if producers send once
+ *     in each interval; otherwise 0
  */
 record TickSchedule(
     long intervalNanos,
