@@ -15,7 +15,7 @@ finished every lower one that overlaps it (`GenerationScan`). That also holds wh
 | The metadata keeps the end of the last deleted range of each hash | Offsets continue from parent to child | After a merge, one offset cannot show whether both parents were finished |
 | The reader forgets finished partitions only between batches | At once | An HTTP page or a transaction takes its cursor from before batches that were already returned |
 
-A job that has never split writes the earlier cursor formats. Those need no conversion: they have begun nothing, so each of their offsets is checked.
+Cursors of earlier releases need no conversion: they have begun nothing, so each of their offsets is checked.
 
 ## Readers of single partitions
 
@@ -27,6 +27,9 @@ Their numbers index the ranges at their start, and every other partition belongs
 | Stop, and start new readers from one common cursor, as between generations | There is no common cut, since the readers' other ranges keep running |
 | Move the boundary for good | A reader that is offline may never see an empty mixed range before it is deleted, and the two would disagree |
 | Stop both before the partition, and again where its keys return. Each continues from the cursor in its error | Chosen. The stop is what keeps a key's order between two processes |
+
+A cursor of the whole sink is marked as such. At first, one without a frontier was taken for an earlier release's reader of some partitions, whose numbers index the initial ranges.
+After a merge from 4 to 2, two readers that started with `--since` thus got half of the records, without an error. An independent check of the commands found that.
 
 A policy that never merges across the boundaries of the initial partitions would spare such readers every stop.
 

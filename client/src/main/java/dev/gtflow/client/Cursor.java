@@ -26,8 +26,8 @@ import java.util.TreeMap;
  *     partition without one is not checked against a restore of older disks.
  * @param startGroupId the generation that was current when a reader of some partitions began, if
  *     the sink had lost partitions by then; otherwise 0. See {@link ReaderOptions#withPartitions}.
- * @param rangeGroupId the generation whose hash ranges the numbers of such a reader denote, or
- *     {@link #NO_GROUP} for the last one in {@code offsets}
+ * @param rangeGroupId the generation whose hash ranges the numbers of such a reader denote, or a
+ *     negative number. {@link #NO_GROUP} stands for the last one in {@code offsets}
  * @param firstGroupId earlier generations are not read, since other readers have finished them
  */
 public record Cursor(
@@ -42,12 +42,16 @@ public record Cursor(
     @Since(FormatLevel.V4) CursorRanges ranges) {
   public static final int NO_GROUP = -1;
 
+  /**
+   * The {@code rangeGroupId} of a cursor of the whole sink, which earlier releases did not mark.
+   */
+  static final int ALL_GROUPS = -2;
+
   private static final int FORMAT_VERSION = 3;
 
   /** Written only for a cursor that needs it, since earlier releases cannot read it. */
   private static final int START_GROUP_FORMAT_VERSION = 4;
 
-  /** Written only for a reader of some partitions. */
   private static final int RANGE_FORMAT_VERSION = 5;
 
   /** Written only once a partition has split or merged. */

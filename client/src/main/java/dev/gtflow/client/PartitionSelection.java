@@ -36,11 +36,8 @@ record PartitionSelection(
     int firstGroupId,
     List<RangeMap.Entry> numberedRanges,
     Map<TaskId, HashRange> acceptedHandoffs) {
-  static final PartitionSelection ALL = createAll(0);
-
-  static PartitionSelection createAll(int startGroupId) {
-    return new PartitionSelection(Set.of(), startGroupId, Cursor.NO_GROUP, 0, List.of(), Map.of());
-  }
+  static final PartitionSelection ALL =
+      new PartitionSelection(Set.of(), 0, Cursor.ALL_GROUPS, 0, List.of(), Map.of());
 
   /** Returns the selection of the reader that wrote {@code cursor}, as far as that records it. */
   static PartitionSelection of(Cursor cursor) {
@@ -61,7 +58,7 @@ record PartitionSelection(
       Optional<Cursor> cursor,
       JobEndpoints.Endpoint sink) {
     Cursor start = cursor.filter(saved -> !saved.offsets().isEmpty()).orElse(null);
-    if (start == null) {
+    if (start == null || isOfWholeSink(start, numbers)) {
       int groupId = sink.getCurrentGeneration().groupId();
       return numbers.isEmpty()
           ? ALL
@@ -80,25 +77,39 @@ record PartitionSelection(
           "the cursor is for the partitions %s of sink \"%s\"; select the same ones"
               .formatted(start.ranges().numbers(), sink.name()));
     }
-    boolean isFirstSelection = start.rangeGroupId() == Cursor.NO_GROUP && !numbers.isEmpty();
+    // The numbers of an earlier release's reader denote ranges from before the first split.
     int rangeGroupId =
-        isFirstSelection
-            ? Math.max(start.startGroupId(), Collections.max(start.offsets().keySet()).groupId())
-            : start.rangeGroupId();
-    // A cursor without a frontier is from before the first split.
+        start.rangeGroupId() == Cursor.NO_GROUP ? findLastGroupId(start) : start.rangeGroupId();
     return new PartitionSelection(
         numbers,
         start.startGroupId(),
         rangeGroupId,
         start.firstGroupId(),
-        isFirstSelection && !start.ranges().frontier().isEmpty() && sink.hasGroup(rangeGroupId)
-            ? listChangedRanges(routes, rangeGroupId)
-            : saved.numberedRanges,
+        saved.numberedRanges,
         saved.acceptedHandoffs);
   }
 
+  /** An unmarked cursor is a reader's own unless it has passed records of other partitions. */
+  private static boolean isOfWholeSink(Cursor cursor, Set<Integer> numbers) {
+    if (cursor.rangeGroupId() != Cursor.NO_GROUP) {
+      return cursor.rangeGroupId() == Cursor.ALL_GROUPS;
+    }
+    int groupId = findLastGroupId(cursor);
+    return numbers.isEmpty()
+        || cursor.historyIds().keySet().stream()
+            .anyMatch(
+                task ->
+                    task.groupId() == groupId
+                        && !numbers.contains(task.partition())
+                        && cursor.offsets().getOrDefault(task, 0L) > 0);
+  }
+
+  private static int findLastGroupId(Cursor cursor) {
+    return Math.max(cursor.startGroupId(), Collections.max(cursor.offsets().keySet()).groupId());
+  }
+
   /** Returns the {@link Cursor#startGroupId} of a reader that begins now. */
-  static int findStartGroupId(RouteWatcher routes, JobEndpoints.Endpoint sink) {
+  private static int findStartGroupId(RouteWatcher routes, JobEndpoints.Endpoint sink) {
     List<Integer> counts =
         sink.generations().stream()
             .map(generation -> routes.countTasks(generation.groupId()))

@@ -26,8 +26,7 @@ public final class TimeCursors {
   public static CompletableFuture<Cursor> findCursor(
       RouteWatcher routes, String sinkName, Instant time) {
     JobEndpoints.Endpoint sink = routes.getSink(sinkName);
-    PartitionSelection selection =
-        PartitionSelection.createAll(PartitionSelection.findStartGroupId(routes, sink));
+
     ReadPositions positions = new ReadPositions(routes, sinkName, Optional.empty());
     positions.startAtOldestRecords(sink);
     Map<TaskId, Long> offsets = positions.offsets;
@@ -63,7 +62,9 @@ public final class TimeCursors {
         .thenApply(
             probes -> {
               Map<TaskId, Integer> historyIds = collectHistoryIds(probes);
-              return positions.compact(historyIds::containsKey).toCursor(historyIds, selection);
+              return positions
+                  .compact(historyIds::containsKey)
+                  .toCursor(historyIds, PartitionSelection.ALL);
             });
   }
 

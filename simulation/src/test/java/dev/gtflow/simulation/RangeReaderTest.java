@@ -27,6 +27,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cursors, trims and readers of single partitions across splits and merges. */
 class RangeReaderTest {
@@ -184,6 +186,21 @@ class RangeReaderTest {
         parseCursor(job.tryRead(selectPartition(1).withCursor(start)).failure().orElseThrow());
 
     assertThat(job.readToEnd(selectPartition(1).withCursor(accepted)).records()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void numbersIndexThePresentRangesAfterACursorOfTheWholeSink(boolean isTimeCursor) {
+    Cursor beforeChanges = job.readToEnd(TO_END).cursor();
+    job.sendLines(producer);
+    job.mergeRanges(0);
+    job.sendLines(producer);
+    Cursor start =
+        isTimeCursor
+            ? job.await(TimeCursors.findCursor(job.watchRoutes(), RangeTestJob.SINK, Instant.EPOCH))
+            : beforeChanges;
+
+    assertCounts(job.readToEnd(selectPartition(0).withCursor(start)).records(), 1, 2);
   }
 
   @Test
