@@ -1,6 +1,7 @@
 package dev.gtflow.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
@@ -51,8 +52,12 @@ public final class Producer implements AutoCloseable {
   private final SourceTypeChecker typeChecker;
   private final KeyExtractor keyExtractor;
   private final @Nullable ThreadLocal<LineEncoder> lineEncoders;
+
+  /** Producers that send on every second tick use both, or their burst would outlast its lead. */
   private final long spreadMillis =
-      ThreadLocalRandom.current().nextInt(SPREAD_SLOT_COUNT) * SPREAD_SLOT_MILLIS;
+      ThreadLocalRandom.current().nextInt(SPREAD_SLOT_COUNT) * SPREAD_SLOT_MILLIS
+          + ThreadLocalRandom.current().nextInt(2) * NANOSECONDS.toMillis(MIN_SPREAD_LINGER_NANOS);
+
   private final boolean isWide;
   private final boolean hasOwnSequences;
   private final int handoverBytes;
