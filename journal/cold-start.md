@@ -52,3 +52,17 @@ Later starts would gain under a second, for a cache outside the data directory. 
 
 The launcher still uses 20 calls, because the other settings have not been measured on 400 processes.
 
+## An unfused job
+
+Three servers and `gtflow bench --no-fusion --stage-partitions join=6` shared 11 cores of an idle AMD EPYC virtual machine, at the peak load from a cold start. The aim was to be current after 5 s. One exact run each:
+
+| | Last second with over 1 s of latency | Longest latency | Compilers' CPU-seconds in 40 s |
+|---|---|---|---|
+| Before | 12 | 5.5 s | 104 |
+| **Methods between the layers are not inlined** | 10 | 5.2 s | 88 |
+
+A compilation log showed why: with early compilation, each lambda and caller on the way to a commit or a shard was compiled with its own copy of that code, for up to 2.5 s, while the code for each record waited. The list is in `early-compilation.options`;
+the measured one had wildcards where the present one names the methods. Its cost in the steady state is within the noise: the fused job took 420 ns an event without the compilers, against 417.
+
+**What stands in the way:** the first four seconds process 2 of their 6 million events, on profiled code and with the generator cold too. The job then catches up at under twice the load, which is 0.8 GB/s on the shared disk.
+Three such clusters on one disk never caught up.
