@@ -18,18 +18,10 @@ Independent model testers and the authors of the fixes reported these. Each need
 
 ## Since the store on runs
 
-Seeds are for `simulation/simulate SEED` on commit 2ac64cb5, where 990 of 996 seeds from 9000000 on passed, and reached every feature.
-
 | Finding | Evidence |
 |---|---|
-| Disks keep growing without input | Seeds 9000274, 9000453, 9000617 and 9000699. The first is an event-time job after repartitionings and upgrades, at a constant 123,065 bytes in 10 s. Not analysed |
-| A job pauses for good at the state limit | Seed 9000110: one restored server has 1.35 MB of state that it cannot evict, with a limit of 0.5 MiB. `status` names the cause |
-| A node's state exceeds its bound | Seed 20131: 6.0 MB in four tasks, with a limit of 1.5 MiB |
-| Two records reach a sink after `flush` has returned | Seed 9000833. A second read has all 218, so nothing is lost. Either timers emitted them and the check races, or `flush` returned early |
-| One mark behind 600,000 waiting records of 1 KB gives no result in 90 s, and no stall cause | Real processes with 512 MiB heaps, on a busy and on an idle machine. Revision 9acb93c8 passes that case |
 | A migration fills a heap of 128 MiB, and is rolled back | One run on real processes; the output was exact |
 | Waits of 35 to 94 s on saturated cores, during migrations and repartitionings, or for HTTP behind a Java producer's backlog | Five runs on earlier commits; the longest on 2ac64cb5 was 29 s |
-| After a restart, tasks log the error "the log of jar … is not open", and recover | Real processes |
+| After a restart, tasks log the error "the log of jar … is not open", and recover | Real processes. Three restarts of all nodes, two of them after an upgrade, did not repeat it. By reading, only a request for another deployment could end the retries of a fetch; that is fixed, without a test |
 | `BackupTest` once halted a simulated server, whose HTTP client was told that its job had been deployed again | Commit a1751420; by reading, a race in the test |
-| The mutations `restore_omits_timer_index`, `checkpoint_omits_broadcast_rows` and `migration_omits_broadcast_rows` may go undetected | Their runs did not finish on the new store |
 | No test covers the status of a slow read, the rollback of an import on full disks, the warning "could not hold", the flag `--skip-unverified`, or a paused relay with cells | An independent reading of the changed tests |

@@ -54,14 +54,44 @@ The two changes were made together, so their separate gains are unknown. That jo
 | The fleet job with 60 million remembered events, at 250,000 events/s, which saturates the cores | A kill stalls for **4.3 to 4.9 s**; 148,000 events for each CPU second |
 | Prefetching the pages of a batch's ordered maps, in a microbenchmark, three runs each | 1,539 to 1,945 ns for each record before, 1,085 to 1,175 ns after |
 
-The simulation detects five of the store's six mutations within 24 seeds. The run of `restore_omits_timer_index` was ended after seven minutes for all six, without a result.
+## Bugs that the first version had
+
+| Symptom | Cause | Fix, and its test in `StoreBoundsTest` |
+|---|---|---|
+| Disks grew by 2 to 12 KB/s without input, in 4 of 996 seeds | Every section repeated the column names, 2 KB in an event-time job. They counted as a tail above the inline size, whose idle flush wrote them again. A merge that never converges was the first guess, but no merge ran | Names are written once after each flush, and only changed keys make an idle flush due |
+| 6.0 MB of state under a limit of 1.5 MiB | A replay applied its whole tail in one action, so none of its 60 flushes could be stored. The tail was long because only input, and not timers, waited for a backlog, and nothing waited for a single slow flush | The replay runs in steps; the tail has a bound; timers wait too |
+| One mark behind 600 MB gave no result in 90 s | Lists read 1 KiB ahead, which was one record, and each read opened a cursor in every run of the key: 83% of the task's time was waiting for pages | The read-ahead grows fourfold and survives flushes, and a key's cursor requests several pages. Together: 13 s, in one run on busy cores |
+| A job paused for good at a limit of 0.5 MiB | Three tasks each pinned a broadcast table of 28 KB in 337 KB | See below |
+| Two records reached a sink after `flush` | The check was wrong. A task moved after the flush and repeated them, as an at-least-once sink allows | The check now allows exactly the repeats that were first read after the flush |
+
+## Broadcast tables
+
+Packing the rows would have gained about a factor of two, and kept the pause. One ordered map for the whole table would have been the most compact, but its scans have no cache. So each table key is a
+reserved key with an ordered map of its versions, which gets eviction, filters and warm-up for nothing. The table's key depends on job code, so an upgrade checks all rows; `UpdatePass` records that, and also
+stopped `reorder` and the event-time stages from visiting every key after each restore. The speed of the join was not measured again. Nothing large is pinned any more, so hot standbys were deleted.
+
+## Expiry of values and entries
+
+| Option | Verdict |
+|---|---|
+| The runs' own expiry, applied by merges | Cheapest, and not built. It needs a checkpointed clock that outages and backlogs do not advance, a head expires only if all of its columns do, and key counts become estimates. Only removed columns use that field so far |
+| Generations in an ordered map, deleted by range | No reads at expiry, but a `get` probes each generation, and entries live up to a generation too long |
+| An idle timer, and for a map a queue in an ordered map | Chosen. It is exact, has the guarantees of idle timers, works in event time, and leaves the stored values as they are. Each expiring entry costs a read; its speed was not measured |
+
+## Migrations in place
+
+The old task's tail has row deltas in the old layout, so it cannot be converted. A store with the old schemas therefore replays it and flushes it in memory, and the new store takes that run as its own flush.
+Columns keep their ids, so a rename changes no entry. A value that lay in a row moves to its column's encoded form, since its layout follows from the schema.
+
+Checking all values before the commit was not built. The old tasks would have to load the new jar and scan while they run, and then recheck what they wrote meanwhile. Conversions that can fail by their
+schemas still copy, and a sample covers the constructors. Merges do not convert, so the list of migrations only grows.
 
 ## What remains, in order
 
-1. Filters are for keys only, so a `get` of an absent entry of a large map reads a page of every run that has the key.
-2. A migration copies the state. Converting on load needs the schema numbers of runs, which are all 0 so far.
-3. A flush runs on the task's thread, and sorts all dirty keys at once.
-4. Event-time stages with a `RestoreHandler` still visit every key after each restore.
-5. One call that writes more than the memory, or a migration of one such key, cannot wait for its flush to be stored.
-6. Inline runs, the pages that `RowDeltas` copies and the index cache are not evictable, and the last two are outside the state limit. Keys are counted by an estimate.
-7. Hot standbys now help only broadcast tables, and can probably be deleted.
+1. A flush runs on the task's thread, and sorts all dirty keys at once: about 0.8 s for a million keys.
+2. A split or a migration copies the timer indexes and broadcast tables while its keys pause. With an unchanged range, it could share them.
+3. A migration's check of all values in the background, and conversion in merges.
+4. The state limit, the index cache and the buffers are still separate shares of the heap, and direct buffers are in none. Values' sizes are estimates.
+5. One call that writes more than the memory cannot wait for its flush to be stored.
+6. Placement and `status` still weigh the state that cannot be evicted (`StateCapacity`), which is now tiny. That code can probably go.
+7. Small state costs 21 ns an event more than in 9acb93c8, and the interval join is not profiled.

@@ -153,10 +153,6 @@ check_mutation deduplication_forgets_early HorizonDeduplicator \
   'removeBefore(newMinMillis)' 'removeBefore(newMinMillis + 1)'
 check_mutation migration_keeps_row_order SchemaResolver \
   '.map(newIndexes::indexOf)' ''
-check_mutation load_omits_conversion Conversions \
-  'schemaNumber == steps.size()' 'true'
-check_mutation migration_omits_tail InPlaceMigration \
-  'source.getLog().flushKeys();' ''
 check_mutation migration_omits_timers StateMigration \
   '.flatMap(stage -> stage.findState(' '.filter(stage -> state.kind() != StateSpec.Kind.TIMER).flatMap(stage -> stage.findState('
 
@@ -180,10 +176,19 @@ check_mutation expiry_ignores_later_put ExpiringMap \
   'writeMillis > queuedMillis' 'false'
 check_mutation checkpoint_omits_marks SenderMarks \
   'writer.writeEntry(channelName, sender, marks[sender]);' ''
-check_mutation checkpoint_omits_broadcast_rows MarkTracker \
-  'entries.setEntry(name, 0L);' ''
-check_mutation migration_omits_broadcast_rows SharedEntryMigration \
-  'return subject.map(' 'return subject.filter(any -> entry.kind() != EventTimeEntry.Kind.ROW).map('
+options=(--jobs EVENT_TIME --faults POWER_LOSS_EVERYWHERE)
+check_mutation restore_omits_broadcast_rows SectionReader \
+  'boolean isForeign = ' 'boolean isForeign = (InternalColumns.isReplicatedKey(key) && !key.equals(SharedColumn.KEY)) || '
+options=(--jobs EVENT_TIME --faults REPARTITION)
+check_mutation import_omits_broadcast_rows RunImport \
+  'InternalColumns::isReplicatedKey' 'SharedColumn.KEY::equals'
+options=(--jobs EVENT_TIME --faults CODE_CHANGE)
+check_mutation migration_omits_broadcast_rows StateMigration \
+  '.skip(1)' '.skip(2)'
+check_mutation load_omits_conversion Conversions \
+  'schemaNumber == steps.size()' 'true'
+check_mutation migration_omits_tail InPlaceMigration \
+  'source.getLog().flushKeys();' ''
 
 # A cluster's seeds seldom fail a task while its input is queued; the channel simulation's do.
 run_seeds() {

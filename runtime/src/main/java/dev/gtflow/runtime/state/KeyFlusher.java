@@ -31,6 +31,7 @@ final class KeyFlusher {
   private final Encoder head = new Encoder();
 
   private final int[] prefetchedSlots = new int[PREFETCH_KEY_COUNT];
+  private long rewrittenHeadBytes;
 
   @SuppressWarnings("UnusedVariable") // Keeps the prefetching loads from removal.
   private long loadedBits;
@@ -88,6 +89,11 @@ final class KeyFlusher {
       }
     }
     return writer;
+  }
+
+  /** Returns the size of the written heads whose keys the runs already had. */
+  long getRewrittenHeadBytes() {
+    return rewrittenHeadBytes;
   }
 
   /** Returns (hash, slot) pairs in the order of runs. */
@@ -172,6 +178,7 @@ final class KeyFlusher {
         cache.getMeter().sampleHead(columnIds[index], head.getLength() - startLength);
       }
     }
+    rewrittenHeadBytes += cache.isStored(slot) ? head.getLength() : 0;
     StoredKeys.writeEntry(
         writer,
         ColumnIds.HEAD,

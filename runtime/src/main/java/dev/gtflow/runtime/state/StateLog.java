@@ -39,6 +39,12 @@ public final class StateLog implements CheckpointParticipant {
    */
   private static final int MIN_UNLOGGED_DIVISOR = 32;
 
+  /**
+   * Such a head will probably be logged whole again after the flush. At its plain cost, those
+   * updates alone would start the next flush, and a large table would never get to log deltas.
+   */
+  private static final int REWRITTEN_HEAD_WEIGHT = 3;
+
   private enum Pass {
     NONE,
     /** The next section starts a flush. */
@@ -484,12 +490,16 @@ public final class StateLog implements CheckpointParticipant {
       return;
     }
     startRuns();
-    RunWriter run =
-        new KeyFlusher(cache, store.getTable(), columns, context.settings().pageBytes()).writeRun();
+    KeyFlusher flusher =
+        new KeyFlusher(cache, store.getTable(), columns, context.settings().pageBytes());
+    RunWriter run = flusher.writeRun();
     long previousBytes = getRuns().getStatistics().flushedBytes();
     lastFlushNumber = getRuns().addFlush(run);
     updateStatistics();
-    passFlushBytes = meter.getStatistics().flushedBytes() - previousBytes;
+    passFlushBytes =
+        meter.getStatistics().flushedBytes()
+            - previousBytes
+            + REWRITTEN_HEAD_WEIGHT * flusher.getRewrittenHeadBytes();
   }
 
   private StateSection.Root createRoot(ManifestSnapshot manifest) {
