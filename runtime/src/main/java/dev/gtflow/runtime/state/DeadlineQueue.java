@@ -8,6 +8,10 @@ final class DeadlineQueue {
   private static final int ENTRY_BYTES = 24;
 
   private final MemoryAccount account;
+
+  /** Stays in the processor's cache, so a key without a timer costs no miss. */
+  private final SlotSet queuedSlots = new SlotSet();
+
   private long[] deadlines = new long[0];
   private int[] slots = new int[0];
 
@@ -21,7 +25,7 @@ final class DeadlineQueue {
   }
 
   boolean contains(int slot) {
-    return slot < positions.length && positions[slot] != 0;
+    return queuedSlots.contains(slot);
   }
 
   long getDeadline(int slot) {
@@ -49,6 +53,7 @@ final class DeadlineQueue {
       slots = Arrays.copyOf(slots, 2 * size + 1);
       deadlines = Arrays.copyOf(deadlines, slots.length);
     }
+    queuedSlots.add(slot);
     account.addBytes(ENTRY_BYTES);
     siftEntry(size++, slot, deadline);
   }
@@ -63,7 +68,7 @@ final class DeadlineQueue {
   void remove(int slot) {
     if (contains(slot)) {
       int index = positions[slot] - 1;
-      positions[slot] = 0;
+      queuedSlots.remove(slot);
       account.addBytes(-ENTRY_BYTES);
       if (index < --size) {
         siftEntry(index, slots[size], deadlines[size]);

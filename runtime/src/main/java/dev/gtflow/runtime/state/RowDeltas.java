@@ -47,10 +47,11 @@ final class RowDeltas {
   }
 
   /**
-   * Drops the copies if there are many, or memory is scarce. All changes must have been written.
+   * Drops the copies if the table is large, or memory is scarce. All changes must have been
+   * written.
    */
   void trim() {
-    if (copies.length > 2 * MAX_RETAINED_WORD_COUNT || account.isNodeMemoryScarce()) {
+    if (isSparse || account.isNodeMemoryScarce()) {
       // A buffer that an idle task keeps must be a small part of its state.
       boolean isReused =
           copiesLength >= copies.length / 4

@@ -28,8 +28,6 @@ final class SectionWriter {
   static final int FORMAT_VERSION = 3;
   static final Codec<List<String>> NAMES_CODEC = Codecs.ofList(Codecs.STRING);
 
-  private static final int MAX_RETAINED_BUFFER_BYTES = 4 << 20;
-
   private static final int PREFETCH_ROW_COUNT = 64;
 
   private final KeyTable table;
@@ -155,7 +153,7 @@ final class SectionWriter {
 
   /** Drops the buffer of the last section if it exceeds {@code maxBytes}. */
   void trimBuffer(long maxBytes) {
-    if (encoder.getArray().length > Math.min(maxBytes, MAX_RETAINED_BUFFER_BYTES)) {
+    if (encoder.getArray().length > maxBytes) {
       encoder = new Encoder();
     }
   }

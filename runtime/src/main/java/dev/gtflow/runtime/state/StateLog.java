@@ -45,6 +45,11 @@ public final class StateLog implements CheckpointParticipant {
    */
   private static final int REWRITTEN_HEAD_WEIGHT = 3;
 
+  /** A store keeps the buffer of its sections up to this size, or this fraction of its own. */
+  private static final long RETAINED_BUFFER_BYTES = 4 << 20;
+
+  private static final int RETAINED_BUFFER_DIVISOR = 16;
+
   private enum Pass {
     NONE,
     /** The next section starts a flush. */
@@ -457,10 +462,12 @@ public final class StateLog implements CheckpointParticipant {
   private Bytes writeChanges() {
     Bytes changes = store.getWriter().writeChanges();
     // Hundreds of tasks must not each keep a buffer that is larger than their state.
-    store
-        .getWriter()
-        .trimBuffer(
-            store.account.isNodeUnderPressure() ? store.getUsedBytes() / 4 : Long.MAX_VALUE);
+    long usedBytes = store.getUsedBytes();
+    long smallBytes =
+        store.account.isNodeUnderPressure()
+            ? Math.min(RETAINED_BUFFER_BYTES, usedBytes / 4)
+            : RETAINED_BUFFER_BYTES;
+    store.getWriter().trimBuffer(Math.max(smallBytes, usedBytes / RETAINED_BUFFER_DIVISOR));
     return changes;
   }
 
