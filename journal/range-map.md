@@ -16,7 +16,7 @@ clients, and a task gets its own range from `TaskSpec.getHashRange`.
 | A `RangeStep` states its own precondition, and raises neither the job's version nor an epoch | A compare-and-set of the job or of the map's version | Changes of different ranges would conflict, standbys would be discarded, and operators' commands refused |
 | `HashRange` is in `protocol` | In `api`, beside `Partitioner` | Storage and the controller do not depend on `api` |
 
-The testkit and the benchmark's fault analysis still call `Partitioner`, since they have only counts.
+The testkit still calls `Partitioner`, since it has only counts.
 
 ## Readers of single partitions
 

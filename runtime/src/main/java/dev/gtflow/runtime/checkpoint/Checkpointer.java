@@ -32,6 +32,11 @@ public final class Checkpointer implements Committer {
   private boolean isInSnapshotPass;
   private boolean areSnapshotsDisabled;
 
+  /** Completes when the next pass to begin is durable; {@link #currentPass} is the one before. */
+  private CompletableFuture<Void> nextPass = new CompletableFuture<>();
+
+  private CompletableFuture<Void> currentPass = new CompletableFuture<>();
+
   /** Stays true if a participant has failed after others wrote sections that the log lacks. */
   private boolean hasUnloggedSections;
 
@@ -75,10 +80,11 @@ public final class Checkpointer implements Committer {
         .thenRun(() -> snapshotPolicy.copyCosts(replay.getReplayedCosts()));
   }
 
-  /** Makes a snapshot pass a change to commit. */
-  public void requestSnapshot() {
-    snapshotPolicy.requestSnapshot();
+  /** Makes a snapshot pass a change to commit, and completes when a new one is durable. */
+  public CompletableFuture<Void> requestSnapshot() {
+
     isSnapshotRequested = true;
+    return nextPass;
   }
 
   /** Keeps every section that the log has, also those of participants that are removed. */
@@ -147,12 +153,15 @@ public final class Checkpointer implements Committer {
     int flags = 0;
     if (!isInSnapshotPass
         && !areSnapshotsDisabled
-        && (snapshotPolicy.isSnapshotDue()
+        && (isSnapshotRequested
+            || snapshotPolicy.isSnapshotDue()
             || participants.values().stream().anyMatch(CheckpointParticipant::isSnapshotNeeded))) {
       flags |= CheckpointFragment.BEGINS_SNAPSHOT;
       isSnapshotRequested = false;
       isInSnapshotPass = true;
       snapshotStartIndex = log.getEndIndex();
+      currentPass = nextPass;
+      nextPass = new CompletableFuture<>();
       participants.values().forEach(CheckpointParticipant::beginSnapshot);
     }
     List<Runnable> durabilityActions = new ArrayList<>();
@@ -166,6 +175,8 @@ public final class Checkpointer implements Committer {
       long trimIndex = snapshotStartIndex;
       durabilityActions.add(() -> log.trim(trimIndex));
       durabilityActions.add(snapshotCounter::increment);
+      CompletableFuture<Void> pass = currentPass;
+      durabilityActions.add(() -> pass.complete(null));
     }
     CompletableFuture<Void> durable = appendCheckpoint(body, flags);
     if ((flags & CheckpointFragment.ENDS_SNAPSHOT) != 0) {

@@ -52,10 +52,6 @@ final class SnapshotPolicy {
     lastPassCost += byteCount;
   }
 
-  void requestSnapshot() {
-    deltaCost = Long.MAX_VALUE / 2;
-  }
-
   /** Sets the time of the next checkpoint. */
   void setTimeNanos(long timeNanos) {
     nowNanos = timeNanos;

@@ -3,6 +3,7 @@ package dev.gtflow.runtime.host;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.runtime.checkpoint.CheckpointPage;
 import dev.gtflow.runtime.node.NodeServices;
+import dev.gtflow.runtime.task.Milestone;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -31,12 +32,17 @@ final class ParentLog {
 
   /** Completes when the present end of the log is reached. */
   CompletableFuture<Void> prefetchPages() {
+    return RangeChangeService.awaitUnlessRemoved(services, parent, Milestone.TRIMMED, isActive)
+        .thenCompose(trimmed -> fetchRemainingPages());
+  }
+
+  private CompletableFuture<Void> fetchRemainingPages() {
     return fetchPage(StateTransfer.Purpose.COPY)
         .thenCompose(
             page ->
                 page.entries().isEmpty()
                     ? CompletableFuture.completedFuture(null)
-                    : prefetchPages());
+                    : fetchRemainingPages());
   }
 
   /** Waits for the parent's final checkpoint, and returns the next page, or empty at the end. */

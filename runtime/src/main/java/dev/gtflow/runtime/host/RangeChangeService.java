@@ -60,14 +60,10 @@ public final class RangeChangeService {
     return callUnlessRemoved(services, sender, request, isActive);
   }
 
-  /** Completes when {@code parent} has delivered a channel's output, or no longer exists. */
-  static CompletableFuture<Void> awaitDelivered(
-      NodeServices services, TaskId parent, String channelName, BooleanSupplier isActive) {
-    return callUnlessRemoved(
-        services,
-        parent,
-        new AwaitMilestone(parent, Milestone.createDelivered(channelName)),
-        isActive);
+  /** Completes when {@code parent} has reached {@code milestone}, or no longer exists. */
+  static CompletableFuture<Void> awaitUnlessRemoved(
+      NodeServices services, TaskId parent, Milestone milestone, BooleanSupplier isActive) {
+    return callUnlessRemoved(services, parent, new AwaitMilestone(parent, milestone), isActive);
   }
 
   static void serveRequests(NodeServices services, LocalTasks tasks) {

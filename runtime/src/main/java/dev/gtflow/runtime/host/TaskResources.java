@@ -226,7 +226,8 @@ final class TaskResources implements HostPort {
     return TaskLoop.awaitAll(
         spec.listParentTasks(),
         parent ->
-            RangeChangeService.awaitDelivered(services, parent, channelName, () -> !isClosed));
+            RangeChangeService.awaitUnlessRemoved(
+                services, parent, Milestone.createDelivered(channelName), () -> !isClosed));
   }
 
   @Override

@@ -6,6 +6,9 @@ package dev.gtflow.runtime.task;
  * @param channelName the stable name of a channel for {@link Kind#DELIVERED}, and otherwise empty
  */
 public record Milestone(Kind kind, String channelName) {
+  /** A running parent has shortened its log, which its children may now fetch. */
+  public static final Milestone TRIMMED = new Milestone(Kind.TRIMMED, "");
+
   /** A child has its code, its log, and its parents' checkpoints so far. */
   public static final Milestone PREPARED = new Milestone(Kind.PREPARED, "");
 
@@ -20,6 +23,7 @@ public record Milestone(Kind kind, String channelName) {
 
   /** See the constants of the same names. */
   public enum Kind {
+    TRIMMED,
     PREPARED,
     STARTED,
     FINAL,

@@ -1,5 +1,7 @@
 package dev.gtflow.runtime.task;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.runtime.channel.ForwardingCommitter;
@@ -19,9 +21,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Fills the participants of one epoch, from the task's own log or from those that it replaces. */
 final class StateLoader {
+  private static final Logger LOG = LoggerFactory.getLogger(StateLoader.class);
+
   private final Task task;
   private final TaskSpec spec;
   private final TaskLoop loop;
@@ -32,6 +38,9 @@ final class StateLoader {
   private final TaskRestorer restorer;
   private Optional<TaskLog> checkpointLog = Optional.empty();
   private Optional<KeyedStore> migrationStore = Optional.empty();
+
+  /** When a child got the first page of a final parent. */
+  private long finalNanos = Long.MAX_VALUE;
 
   StateLoader(
       Task task,
@@ -132,21 +141,38 @@ final class StateLoader {
             () ->
                 new IllegalStateException(
                     "a suspended task cannot import the state of its parents"));
+    Function<TaskId, RestoreSource> finalLogs =
+        parent ->
+            index ->
+                loop.callMainLoopNow(() -> host.readParentPage(parent))
+                    .whenComplete((page, failure) -> recordFinalPage());
     return loop.callMainLoop(host::prefetchParents)
         .thenCompose(
             prefetched -> {
               task.reportMilestone(Milestone.PREPARED);
-              return createImport(
-                      driver,
-                      parent -> index -> loop.callMainLoopNow(() -> host.readParentPage(parent)))
-                  .importParents(parts.listParentSections());
+              return createImport(driver, finalLogs).importParents(parts.listParentSections());
             })
         .thenCompose(imported -> task.finishRestore())
         .thenCompose(
             restored -> {
               driver.adoptImportedEntries();
-              return restorer.writeSnapshot(log);
+              long importedNanos = loop.nowNanos();
+              return restorer
+                  .writeSnapshot(log)
+                  .whenComplete((committer, failure) -> logPause(importedNanos));
             });
+  }
+
+  private void recordFinalPage() {
+    finalNanos = Math.min(finalNanos, loop.nowNanos());
+  }
+
+  private void logPause(long importedNanos) {
+    LOG.info(
+        "task {} imported its parents' final state in {} ms, and stored it in {} ms",
+        spec.id(),
+        NANOSECONDS.toMillis(importedNanos - finalNanos),
+        NANOSECONDS.toMillis(loop.nowNanos() - importedNanos));
   }
 
   private CompletableFuture<Committer> replayLog(TaskLog log) {

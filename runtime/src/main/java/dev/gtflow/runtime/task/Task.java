@@ -169,8 +169,8 @@ public final class Task implements TaskContext, ChannelContext {
   public void setLayouts(JobInfo job) {
     loop.checkCurrentThread();
     peers.setLayouts(job);
-    if (job.getGroup(spec.id().groupId()).getLayout().isClosed(spec.id().partition())) {
-      closure.beginClosing();
+    closure.followLayout(job.getGroup(spec.id().groupId()).getLayout());
+    if (isClosed()) {
       flushes.failFlushes(createNotProcessingError());
     }
   }
@@ -184,8 +184,8 @@ public final class Task implements TaskContext, ChannelContext {
     executeOnMainLoop(() -> host.reportMilestone(milestone));
   }
 
-  void disableSnapshots() {
-    Optional.ofNullable(checkpointer).ifPresent(Checkpointer::disableSnapshots);
+  Optional<Checkpointer> findCheckpointer() {
+    return Optional.ofNullable(checkpointer);
   }
 
   /** Frees the keyed state and the waiting input after the final checkpoint. */
@@ -470,7 +470,7 @@ public final class Task implements TaskContext, ChannelContext {
             committer, loop, services.metrics(), requestTick, services.environment()::halt);
     checkpointer = committer instanceof Checkpointer logWriter ? logWriter : null;
     lifecycle.finishRestore();
-    closure.finishRestore();
+    closure.finishRestore(ports.getJobWithLayouts().getGroup(spec.id().groupId()).getLayout());
     monitor.publishState(getState());
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(loop.nowNanos() - monitor.getStartNanos());
     LOG.info("restored task {} in epoch {} in {} ms", spec.id(), spec.epoch(), elapsedMillis);

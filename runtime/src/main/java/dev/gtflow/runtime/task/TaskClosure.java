@@ -1,11 +1,16 @@
 package dev.gtflow.runtime.task;
 
 import dev.gtflow.protocol.net.Futures;
+import dev.gtflow.protocol.range.RangeChange;
+import dev.gtflow.protocol.range.RangeLayout;
 import dev.gtflow.runtime.channel.OutboundChannel;
+import dev.gtflow.runtime.checkpoint.Checkpointer;
 import dev.gtflow.runtime.checkpoint.SectionNames;
 import dev.gtflow.runtime.spec.TaskSpec;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Ends the parent of a split or merge. The switch in the metadata is irrevocable, so every later
@@ -30,10 +35,16 @@ final class TaskClosure {
     FINAL
   }
 
+  /** A flush only shortens the pause, so a change does not wait longer for it. */
+  private static final long MAX_TRIM_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final Task task;
   private final TaskSpec spec;
   private final TaskParts parts;
   private State state;
+
+  /** Identifies the last change for which the log was trimmed, by a child. */
+  private int preparedChild = -1;
 
   TaskClosure(Task task, TaskSpec spec, TaskParts parts) {
     this.parts = parts;
@@ -54,8 +65,32 @@ final class TaskClosure {
     return state != State.OPEN;
   }
 
+  void followLayout(RangeLayout layout) {
+    layout
+        .findChangeAsParent(spec.id().partition())
+        .ifPresent(
+            change -> {
+              if (change.phase() != RangeChange.Phase.PREPARING) {
+                beginClosing();
+              } else if (task.findCommits().isPresent()
+                  && change.children().get(0).partition() != preparedChild) {
+                preparedChild = change.children().get(0).partition();
+                trimLog();
+              }
+            });
+  }
+
+  /** Children apply the whole tail while their keys pause, so the running parent flushes it. */
+  private void trimLog() {
+    Runnable report = () -> task.reportMilestone(Milestone.TRIMMED);
+    Optional<Checkpointer> checkpointer = task.findCheckpointer().filter(unused -> task.isActive());
+    checkpointer.ifPresentOrElse(present -> present.requestSnapshot().thenRun(report), report);
+    task.requestCheckpoint();
+    task.getLoop().schedule(MAX_TRIM_NANOS, report);
+  }
+
   /** Commits the processed input if it can. Otherwise the last checkpoint is the final one. */
-  void beginClosing() {
+  private void beginClosing() {
     if (state != State.OPEN) {
       return;
     }
@@ -71,10 +106,11 @@ final class TaskClosure {
   }
 
   /** An earlier epoch may have been final, so this must precede the first commit. */
-  void finishRestore() {
+  void finishRestore(RangeLayout layout) {
     if (state == State.RESTORING) {
       freezeState();
     }
+    followLayout(layout);
   }
 
   /** Called after every action of a restored task. */
@@ -85,7 +121,7 @@ final class TaskClosure {
     state = State.FINAL;
     parts.getComponents().forEach(TaskComponent::onFinalCheckpoint);
     task.releaseInput();
-    task.reportMilestone(Milestone.FINAL);
+    List.of(Milestone.TRIMMED, Milestone.FINAL).forEach(task::reportMilestone);
     // A stopped task has no channels, although its log may hold output.
     if (spec.findActiveChain().isPresent() || spec.isRetired()) {
       Futures.reportFailure(
@@ -99,7 +135,7 @@ final class TaskClosure {
   private void freezeState() {
     state = State.FROZEN;
     parts.getParticipants().keySet().removeIf(name -> !mayWriteSection(name));
-    task.disableSnapshots();
+    task.findCheckpointer().ifPresent(Checkpointer::disableSnapshots);
   }
 
   private CompletableFuture<Void> deliverOutput(OutboundChannel channel, CommitScheduler commits) {

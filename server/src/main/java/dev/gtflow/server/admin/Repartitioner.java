@@ -115,20 +115,22 @@ final class Repartitioner {
         : CompletableFuture.completedFuture(null);
   }
 
-  /** Each unfinished step holds a second copy of its parents' cached state. */
+  /** Begins steps while nodes have no importing child, since an import takes a core and memory. */
   private List<CompletableFuture<?>> beginSteps(JobInfo job, ExecutionPlan plan) {
-    long freeCount =
+    int freeCount =
         context.getCluster().getNodes().size()
             - job.groups().stream()
                 .flatMap(group -> group.getLayout().changes().stream())
                 .filter(change -> change.phase() != RangeChange.Phase.STARTED)
-                .count();
+                .mapToInt(change -> change.children().size())
+                .sum();
     List<CompletableFuture<?>> commits = new ArrayList<>();
     for (ChainPlan chain : plan.chains()) {
       for (RangeStep.Begin step :
           EqualRangeSteps.listSteps(
               job.getGroup(chain.groupId()).getLayout(), chain.partitionCount())) {
-        if (commits.size() < freeCount) {
+        if (freeCount > 0) {
+          freeCount -= step.childRanges().size();
           commits.add(beginStep(job, chain.groupId(), step));
         }
       }

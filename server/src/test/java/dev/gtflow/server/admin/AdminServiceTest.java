@@ -175,7 +175,11 @@ class AdminServiceTest {
 
   @Test
   void jobAtTheMetadataLimitCanStillBeUpgraded() {
-    deployAndSend("x,1");
+    DeployOptions unfused =
+        new DeployOptions(Map.of(), Optional.of(3), Map.of("lines", 1, "parse", 3), true, Map.of());
+    cluster.awaitResult(cluster.admin.deployJob(JOB, AdminCluster.JAR, unfused));
+    cluster.awaitResult(cluster.sendLines("x,1"));
+    cluster.flushAndReadTotals();
     // Finds the longest parameter, within 32 bytes.
     int length = (1 << 20) - 8192;
     for (int step = 4096; step >= 32; step /= 2) {
@@ -187,9 +191,13 @@ class AdminServiceTest {
               : 0;
     }
 
-    // Splits and merges add no plan to the metadata.
-    cluster.awaitResult(cluster.admin.repartitionJob(JOB, Optional.of(5), Map.of()));
-    assertThat(cluster.getJob().tasks()).hasSize(10);
+    // A change that fuses stages adds a plan to the metadata, and splits do not.
+    assertFailure(
+        cluster.admin.repartitionJob(JOB, Optional.of(2), Map.of()),
+        JobCatalog.JOB_CONFLICT,
+        "shorten the job's parameters");
+    assertThat(cluster.getJob().state()).isEqualTo("running");
+    cluster.awaitResult(cluster.admin.repartitionJob(JOB, Optional.empty(), Map.of("parse", 2)));
     cluster.awaitResult(upgradeWithLongParameter(length - 1));
     cluster.awaitResult(cluster.upgradeJob(Map.of("factor", "1")));
     cluster.awaitResult(cluster.admin.repartitionJob(JOB, Optional.of(2), Map.of()));
