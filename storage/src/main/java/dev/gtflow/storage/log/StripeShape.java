@@ -8,7 +8,10 @@ import dev.gtflow.protocol.cluster.StripeGroups;
  */
 record StripeShape(int memberCount, int dataShardCount, int writeQuorum) {
   private static final int MEMBERS_PER_SPARE = 16;
-  private static final int SPARE_PERCENT = Integer.getInteger("gtflow.sparePercent", 60);
+
+  /** The share of the members beyond the tolerance that a wide checkpoint log spares. */
+  private static final int SPARE_PERCENT = 60;
+
   static final int MAX_BULKY_COPY_COUNT = 3;
 
   /**
@@ -29,9 +32,9 @@ record StripeShape(int memberCount, int dataShardCount, int writeQuorum) {
   }
 
   /**
-   * Returns the shape of a checkpoint log. A wide one spares up to a fifth of its members, since
-   * each slow relay delays a cell of them. That halves k, which costs little: checkpoints are
-   * small, and soon trimmed. See journal/stripe-spares.md.
+   * Returns the shape of a checkpoint log. A wide one spares up to a quarter of its members, so
+   * that it continues through the loss of a tenth of the servers or of several relays. That halves
+   * k; checkpoints are small, and soon trimmed. See journal/stripe-spares.md.
    */
   static StripeShape ofCheckpoints(int memberCount, int tolerance) {
     StripeShape compact = of(memberCount, tolerance, /* isBulky= */ false);

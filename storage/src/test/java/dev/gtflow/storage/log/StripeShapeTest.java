@@ -30,6 +30,14 @@ class StripeShapeTest {
         .isEqualTo(new StripeShape(memberCount, dataShardCount, writeQuorum));
   }
 
+  @ParameterizedTest
+  @CsvSource({"63,31,29,60", "64,44,8,52", "181,124,23,147", "256,176,32,208", "177,176,1,177"})
+  void wideCheckpointLogSparesMoreMembersAtTheSameTolerance(
+      int memberCount, int tolerance, int dataShardCount, int writeQuorum) {
+    assertThat(StripeShape.ofCheckpoints(memberCount, tolerance))
+        .isEqualTo(new StripeShape(memberCount, dataShardCount, writeQuorum));
+  }
+
   @Test
   void bulkyLogOnSixOfNineServersHasTwoDataShards() {
     assertThat(StripeShape.of(6, 4, /* isBulky= */ true)).isEqualTo(new StripeShape(6, 2, 6));
