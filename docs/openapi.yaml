@@ -205,6 +205,20 @@ components:
         name: { type: string }
         state: { type: string }
         stallCause: { type: string, nullable: true }
+        keyedState:
+          type: array
+          description: Each stage's state, summed over its tasks. The counts of accesses and reads halve every 10 s.
+          items:
+            type: object
+            properties:
+              stage: { type: string }
+              storedBytes: { type: integer, format: int64 }
+              memoryBytes: { type: integer, format: int64 }
+              debtBytes: { type: integer, format: int64 }
+              accessCount: { type: integer, format: int64 }
+              missCount: { type: integer, format: int64 }
+              readCount: { type: integer, format: int64 }
+              readNanos: { type: integer, format: int64 }
         eventTimeProgress:
           type: array
           description: The slowest producer of each source that is complete by event time.

@@ -20,7 +20,7 @@ Independent model testers and the authors of the fixes reported these. Each need
 
 | Finding | Evidence |
 |---|---|
-| A migration fills a heap of 128 MiB, and is rolled back | One run on real processes; the output was exact |
+| A migration that copies may fill a heap of 128 MiB, and is then rolled back | One run on real processes; the output was exact. Large state now migrates in place, which passed on that heap |
 | Waits of 35 to 94 s on saturated cores, during migrations and repartitionings, or for HTTP behind a Java producer's backlog | Five runs on earlier commits; the longest on 2ac64cb5 was 29 s |
 | After a restart, tasks log the error "the log of jar … is not open", and recover | Real processes. Three restarts of all nodes, two of them after an upgrade, did not repeat it. By reading, only a request for another deployment could end the retries of a fetch; that is fixed, without a test |
 | `BackupTest` once halted a simulated server, whose HTTP client was told that its job had been deployed again | Commit a1751420; by reading, a race in the test |

@@ -86,6 +86,19 @@ Columns keep their ids, so a rename changes no entry. A value that lay in a row 
 Checking all values before the commit was not built. The old tasks would have to load the new jar and scan while they run, and then recheck what they wrote meanwhile. Conversions that can fail by their
 schemas still copy, and a sample covers the constructors. Merges do not convert, so the list of migrations only grows.
 
+| One run each, three servers on three busy cores | Result |
+|---|---|
+| 596,000 rows of 96 fields get another one, with heaps of 384 MiB and one server down | The command took 9.8 s as a copy, and 3.0 s in place |
+| A stage with 250 MB of map entries is renamed, with heaps of 128 MiB | The command took 3.5 s, and the longest latency was 2.1 s. Before that, job code interrupted its own thread around 2,500 reads, without effect |
+
+The simulation detects the mutations of the timer index (seed 20), of broadcast rows in a restore, an import and a migration, of the conversion on load, of expiry and of `deduplicateWithin`.
+It missed a migration that omits its tail for 110 s, so `InPlaceMigrationTest` checks that one.
+
+## Sizes
+
+The copies of changed rows doubled a small table without being counted, and neither were the arrays that deleted keys leave. Both now count. In the runs with 96 fields above, full collections
+on the busier server fell from 43 to 12, together with the migration in place.
+
 ## What remains, in order
 
 1. A flush runs on the task's thread, and sorts all dirty keys at once: about 0.8 s for a million keys.

@@ -187,8 +187,7 @@ check_mutation migration_omits_broadcast_rows StateMigration \
   '.skip(1)' '.skip(2)'
 check_mutation load_omits_conversion Conversions \
   'schemaNumber == steps.size()' 'true'
-check_mutation migration_omits_tail InPlaceMigration \
-  'source.getLog().flushKeys();' ''
+
 
 # A cluster's seeds seldom fail a task while its input is queued; the channel simulation's do.
 run_seeds() {
@@ -196,6 +195,13 @@ run_seeds() {
 }
 check_mutation channel_checkpoints_queued_input LinkReceiver \
   'return received - queuedBytes;' 'return received;'
+
+# In a cluster's seeds, a task that is migrated in place seldom has a tail.
+run_seeds() {
+  mvn -B -q -Dquick -pl runtime -am test -Dtest=InPlaceMigrationTest -Dsurefire.failIfNoSpecifiedTests=false
+}
+check_mutation migration_omits_tail InPlaceMigration \
+  'source.getLog().flushKeys();' ''
 
 # A superseded client stops at its probe, so its claim arrives only if it was paused between the two.
 run_seeds() {

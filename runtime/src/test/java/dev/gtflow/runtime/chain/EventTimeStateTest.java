@@ -10,6 +10,7 @@ import dev.gtflow.api.Key;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.internal.eventtime.Event;
+import dev.gtflow.api.internal.eventtime.EventCodec;
 import dev.gtflow.api.library.EventWindows;
 import dev.gtflow.api.library.WindowAggregate;
 import dev.gtflow.protocol.admin.EventTimeProgress;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -247,6 +249,42 @@ class EventTimeStateTest {
   }
 
   @Test
+  void theBroadcastRowsOfAnEarlierReleaseMoveToTheTable() {
+    EventTimeChain task = createBroadcastJoin(Reading::key);
+    byte[] row = new EventCodec<>(READINGS).encode(new Event<>(1, new Reading("a", 1, "tariff")));
+    task.store
+        .getSharedEntries(MarkTracker.COLUMN_NAME)
+        .setEntry(
+            new EventTimeEntry(EventTimeEntry.Kind.ROW, "join", 0, 0, 0, row).encodeName(), 0L);
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      task.restart();
+      task.runUntilIdle();
+    }
+
+    assertThat(task.store.getSharedEntries(MarkTracker.COLUMN_NAME).copyEntries().keySet())
+        .noneMatch(name -> EventTimeEntry.decodeName(name).kind() == EventTimeEntry.Kind.ROW);
+    assertThat(joinKeys(task, "a")).containsExactly("tariff");
+  }
+
+  @Test
+  void anUpgradeGivesBroadcastRowsTheirNewKeys() {
+    AtomicReference<String> suffix = new AtomicReference<>("");
+    EventTimeChain task =
+        createBroadcastJoin(
+            reading -> reading.text().isEmpty() ? reading.key() : reading.key() + suffix.get());
+    task.sendEvent(1, new Reading("a", 1, "tariff"));
+    task.runUntilIdle();
+
+    suffix.set("2");
+    task.deploymentId = 1;
+    task.restart();
+    task.sendMark(0, SenderMarks.computeTag(1));
+    task.sendMark(1, SenderMarks.computeTag(1));
+
+    assertThat(joinKeys(task, "a", "a2")).containsExactly("", "tariff");
+  }
+
+  @Test
   void deletingAKeyRemovesAllOfItsWaitingRecords() {
     EventTimeChain task = createTaskWithDelayedEvents();
 
@@ -424,6 +462,30 @@ class EventTimeStateTest {
     task.sendMark(0, 1);
     task.runUntilIdle();
     return task;
+  }
+
+  private static EventTimeChain createBroadcastJoin(Function<Reading, String> tableKeySelector) {
+    return new EventTimeChain(
+        "join",
+        LIMIT_BYTES,
+        flow ->
+            flow.joinBroadcast(
+                "join",
+                flow.keyBy(KEY, tableKeySelector),
+                Reading::key,
+                READINGS,
+                (reading, row) -> row.orElse(reading)));
+  }
+
+  /** Returns the text of the row that each key finds. */
+  private static List<String> joinKeys(EventTimeChain task, String... keys) {
+    for (int index = 0; index < keys.length; index++) {
+      task.sendEvent(0, new Reading(keys[index], 1 + index, ""));
+    }
+    task.sendMark(0, 1 + keys.length);
+    task.sendMark(1, 1 + keys.length);
+    task.runUntilIdle();
+    return task.results.stream().map(Reading::text).toList();
   }
 
   /** Each window keeps its last reading, and a mark has made all 16 MB of readings due. */
