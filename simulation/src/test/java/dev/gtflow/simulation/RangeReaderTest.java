@@ -18,6 +18,7 @@ import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.simulation.RangeTestJob.Read;
+import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -171,6 +172,39 @@ class RangeReaderTest {
                 .failure()
                 .map(RequestException::getCode))
         .contains(ReadRequest.INVALID_CURSOR);
+  }
+
+  @Test
+  @KnownIssue(
+      title = "Readers of single partitions can reorder a key after repeated merges",
+      failurePattern = "but was: \\[1, 2, 4, 3\\]")
+  void threePartitionReadersKeepTheOrderThroughTwoMerges() {
+    RangeTestJob threeRanges = new RangeTestJob(3, Map.of());
+    AsyncProducer sender = threeRanges.job.openProducer(RangeTestJob.SOURCE);
+    List<Cursor> cursors = new ArrayList<>();
+    IntStream.range(0, 3)
+        .forEach(number -> cursors.add(threeRanges.readToEnd(selectPartition(number)).cursor()));
+    // Only the first two readers stop at the first merge.
+    threeRanges.mergeRanges(0);
+    threeRanges.sendLines(sender);
+    threeRanges.mergeRanges(0);
+    threeRanges.sendLines(sender);
+    threeRanges.splitRange(0);
+    threeRanges.sendLines(sender);
+    threeRanges.splitRange(1);
+    threeRanges.sendLines(sender);
+
+    List<String> records = new ArrayList<>();
+    for (int round = 0; round < 5; round++) {
+      for (int number = 2; number >= 0; number--) {
+        Read read = threeRanges.tryRead(selectPartition(number).withCursor(cursors.get(number)));
+        records.addAll(read.records());
+        cursors.set(number, read.failure().map(RangeReaderTest::parseCursor).orElse(read.cursor()));
+      }
+    }
+
+    assertThat(records).hasSize(4 * RangeTestJob.KEY_COUNT).doesNotHaveDuplicates();
+    assertCounts(records, 1, 4);
   }
 
   @Test
