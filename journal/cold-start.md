@@ -65,4 +65,4 @@ A compilation log showed why: with early compilation, each lambda and caller on 
 the measured one had wildcards where the present one names the methods. Its cost in the steady state is within the noise: the fused job took 420 ns an event without the compilers, against 417.
 
 **What stands in the way:** the first four seconds process 2 of their 6 million events, on profiled code and with the generator cold too. The job then catches up at under twice the load, which is 0.8 GB/s on the shared disk.
-Three such clusters on one disk never caught up.
+Three such clusters on one disk had not caught up after 45 s.

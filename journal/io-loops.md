@@ -27,8 +27,8 @@ The limit is 20 cores at 330 ns, or 60 million. No thread of the node was satura
 Only a peer's queue, the counters and the memory accounts are shared. An I/O loop blocks while 4 MiB of its input wait for the main loop, which is the backpressure that one loop had.
 Netty's epoll transport forgets on deregistration that a socket awaits writability, so a move ends with a flush.
 
-**Wrong guess:** that the main loop's CPU time alone shows when to move. Under a 5 ms target it passed 50% with wake-ups, and the I/O loops then added 0.3 to 0.4 cores. A move now also needs bytes or system calls.
-With 10,000 gateways, a cold start moved the sockets and they never returned, since that needed under 30% of a core. The thresholds are now 70% and 60%.
+**Wrong guess:** that the main loop's CPU time alone shows when to move. Under a 5 ms target it passed 50% with wake-ups, and the I/O loops then took 0.3 to 0.4 cores. A move now also needs bytes or system calls.
+With 10,000 gateways, the sockets moved and stayed, since a return needed under 30% of a core. The thresholds are now 70% and 60%.
 
 ## What else left the main loop
 

@@ -27,7 +27,7 @@ The segments' event counts added up in every run.
 
 The last column is from [efficiency-regression.md](efficiency-regression.md) and the manual. The limit of the latency is two syncs and four messages, about 1 ms. On the development machine, a sync took 0.22 ms at the median and 2.7 ms at the 99th percentile.
 
-**What stands in the way.** A commit on three servers costs 0.8 to 1.1 ms of CPU time outside its records, spread over about twenty wake-ups; in a profile, switching threads alone took 28% of the main loops. 0.3 cores thus pay for 300 commits a second.
+**What stands in the way.** A commit on three servers costs 0.8 to 1.1 ms of CPU time outside its records, spread over about twenty wake-ups, by reading the code; in a profile, switching threads alone took 28% of the main loops. 0.3 cores thus pay for 300 commits a second.
 A 5 ms target needs a send every 2 ms, and each send about three commits. Meeting it needs fewer threads in a commit: a task that runs on the main loop while it is light, and syncs through io_uring. Neither was tried.
 At the peak load, the truck tasks also write each event's row where a 250 ms tick combines six: 212 of their 616 ns in a profile.
 
@@ -40,11 +40,11 @@ Four clusters ran at once on an overloaded host, so only the medians and counts 
 | **8; 0.75; 0.3 ms** | 13.8 | 1; 1 | 1 |
 | 10; 1; 0.5 | 16.3 | 0.89; 0.85 | 0.89 |
 | 10; 0; 0 | 14.4 | 1.31; 1.41 | 1.12 |
-| 10; 1; 0.5, with windows twice as long | 16.8 | 0.96; 0.94 | 1.07 |
+| 10; 1; 0.5, with windows twice as long | 16.8 | 0.96; 0.94 | 1.06 |
 
-At 5 ms, waits of 0.19 and 0.08 ms raised the median from 3.7 to 4.5 ms, and saved 5% of the CPU time. Waits below 0.25 ms are therefore omitted.
+At 5 ms, waits of 0.19 and 0.08 ms raised the median from 3.7 to 4.5 ms, and saved 3 to 5% of the CPU time. Waits below 0.25 ms are therefore omitted.
 
-**Flushes.** Frequent checkpoints repeat their keys, so the log reached twice the state's size several times a second. Each flush paused its task for about 10 ms, and at 600,000 events/s 2% of the captures took over 4 ms.
+**Flushes.** Frequent checkpoints repeat their keys, so the log soon reaches twice the state's size. At 600,000 events/s a server's tasks flushed about once a second, and 1.7% of their captures took over 8 ms, warm-up included.
 Such a task now flushes every 5 s or 64 MiB. That took disk traffic from 138 to 102 bytes an event. Its effect on p99 was hidden by other users of that disk.
 
 **Wrong guess:** that more cores would help. On all 32 instead of 11, the main loops took 0.8 to 0.9 cores instead of 0.66, and p99 was 24 and 74 ms, on a busier host.
