@@ -245,6 +245,8 @@ check_mutation overlay_does_not_reroute Overlay \
   'routeFrames(frames, link.getNeighbor().startId(), 0, null)' '{}'
 check_mutation receipt_covers_held_frames Link \
   'Math.min(receipt, source.getHeldSequence() - 1)' 'receipt'
+check_mutation unconnected_relay_is_used Link \
+  'lastReceipt > 0 && isNeighborReady' 'lastReceipt > 0'
 check_mutation late_shards_are_not_held WriteQueue \
   'isWave ? idleNanos : Math.max(idleNanos, deadlineNanos)' 'idleNanos'
 check_mutation overlay_timeout_is_fixed ReceiptTimeouts \

@@ -334,6 +334,33 @@ class OverlayTest {
   }
 
   @Test
+  void usesNoNewRelayBeforeItHasItsConnections() {
+    startConnectedCluster();
+    runMillis(4000);
+    simulator.getNetwork().setConnectCost(Duration.ZERO, Duration.ofMillis(900));
+    for (int index : List.of(10, 12, 13)) {
+      endpoints.get(index).process.kill();
+      NodeInfo down = endpoints.get(index).node.withState(NodeState.DOWN);
+      endpoints.forEach(endpoint -> endpoint.replaceNode(index, down));
+    }
+    Endpoint origin = endpoints.get(17);
+
+    for (int number = 1; number <= 60; number++) {
+      Route route = number % 2 == 0 ? Route.PRIMARY : Route.SECONDARY;
+      origin.sendRequest(endpoints.get(25 + 10 * (number % 7)), number, 0, route);
+      runMillis(120);
+      assertThat(origin.countRepliers(number)).as("request %d", number).isOne();
+      runMillis(130);
+    }
+
+    long byteCount = endpoints.get(14).process.getNetwork().getReceivedByteCount();
+    origin.sendRequest(endpoints.get(25), 0, 5000, Route.PRIMARY);
+    runMillis(30);
+    assertThat(endpoints.get(14).process.getNetwork().getReceivedByteCount() - byteCount)
+        .isGreaterThan(5000);
+  }
+
+  @Test
   void repeatsNothingOnceAllReceiptsAreLate() {
     startConnectedCluster();
     simulator.getNetwork().setLatency(Duration.ofMillis(200), Duration.ofMillis(250));

@@ -15,6 +15,7 @@ import dev.gtflow.protocol.wire.Bytes;
  * @param receiptAgeMicros how long ago the bundle {@code receipt} arrived
  * @param isReceiptUrgent whether the sender needs the receipt within {@link
  *     ReceiptTimeouts#URGENT_DELAY_NANOS}
+ * @param isReadyToRelay whether the sender has opened the connections of a relay
  * @param frames a series of {@link RoutedFrame}s
  */
 @MessageType(id = 192)
@@ -26,6 +27,7 @@ record Bundle(
     long receipt,
     long receiptAgeMicros,
     boolean isReceiptUrgent,
+    boolean isReadyToRelay,
     Bytes frames)
     implements Message {
   static final long NO_SEQUENCE = 0;

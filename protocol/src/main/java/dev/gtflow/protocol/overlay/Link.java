@@ -63,6 +63,7 @@ final class Link extends WriteQueue.Output {
   /** When the receipt was due whose timeout made the link silent, or {@link Network#NEVER}. */
   private long missedDueNanos = Network.NEVER;
 
+  private boolean isNeighborReady;
   private long lastReceipt;
   private long receivedSequence;
   private long receiveNanos;
@@ -89,8 +90,13 @@ final class Link extends WriteQueue.Output {
     return health;
   }
 
+  /** Returns whether the neighbor has answered, and has the connections of a relay. */
   boolean isProven() {
-    return lastReceipt > 0;
+    return lastReceipt > 0 && isNeighborReady;
+  }
+
+  boolean isNeighborReady() {
+    return isNeighborReady;
   }
 
   /** Returns whether a receipt has timed out so recently that another relay is preferable. */
@@ -109,6 +115,11 @@ final class Link extends WriteQueue.Output {
     nextProbeNanos = table.nowNanos() + PROBE_INTERVAL_NANOS;
     isReceiptUrgent = true;
     queueForFlush();
+  }
+
+  /** Sends a bundle that needs no receipt itself, even if nothing is queued. */
+  void sendReceipt() {
+    scheduleReply(0);
   }
 
   long getQueuedBytes() {
@@ -139,6 +150,7 @@ final class Link extends WriteQueue.Output {
 
   /** Takes the receipt of {@code bundle}, and schedules this side's. */
   void handleBundle(Bundle bundle) {
+    isNeighborReady = bundle.isReadyToRelay();
     if (bundle.receipt() > lastReceipt) {
       handleReceipt(bundle.receipt(), MICROSECONDS.toNanos(bundle.receiptAgeMicros()));
     }

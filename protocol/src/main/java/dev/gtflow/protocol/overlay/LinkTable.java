@@ -33,6 +33,7 @@ final class LinkTable {
   private final LongObjectMap<Link> linksByStartId = new LongObjectHashMap<>();
   private final List<WriteQueue> queues;
   private long historyId;
+  private boolean isReadyToRelay;
   private long retainedBytes;
 
   /** Common to all links, since one may be dropped and created again during its neighbor's run. */
@@ -112,6 +113,18 @@ final class LinkTable {
     return network.getLastReceiveNanos(node.address()) != Network.NEVER;
   }
 
+  long getIdleNanos(NodeInfo node) {
+    return nowNanos() - network.getLastReceiveNanos(node.address());
+  }
+
+  boolean isReadyToRelay() {
+    return isReadyToRelay;
+  }
+
+  void setReadyToRelay(boolean isReady) {
+    isReadyToRelay = isReady;
+  }
+
   long getSocketQueueBytes(NodeInfo neighbor) {
     return network.getQueuedBytes(neighbor.address());
   }
@@ -149,6 +162,7 @@ final class LinkTable {
             receipt,
             NANOSECONDS.toMicros(receiptAgeNanos),
             isReceiptUrgent,
+            isReadyToRelay,
             frames));
   }
 

@@ -1,7 +1,6 @@
 package dev.gtflow.protocol.overlay;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.env.Environment;
@@ -49,9 +48,6 @@ public final class Overlay implements FrameRouter {
    */
   private static final int MAX_LIGHT_FRAME_BYTES = 1 << 10;
 
-  /** Standby connections wait until a series of metadata changes has probably ended. */
-  private static final long STANDBY_DELAY_NANOS = SECONDS.toNanos(2);
-
   /** About what the remaining hops of a rerouted frame and of its reply take. */
   private static final long TRANSIT_NANOS = MILLISECONDS.toNanos(150);
 
@@ -91,6 +87,7 @@ public final class Overlay implements FrameRouter {
   private final Consumer<String> silenceListener;
   private final LinkTable links;
   private final RelaySelector selector;
+  private final StandbyLinks standbyLinks;
   private final LocalOutput localOutput = new LocalOutput();
   private final RateMeter lightRate = new RateMeter();
   private final RateMeter shardRate = new RateMeter();
@@ -100,7 +97,6 @@ public final class Overlay implements FrameRouter {
   private final Counter relayCounter;
   private final Counter timeoutCounter;
   private CellMap cells;
-  private boolean isStandbyScheduled;
 
   /** {@code silenceListener} gets the identifier of a neighbor whose receipt has timed out. */
   public Overlay(
@@ -119,6 +115,7 @@ public final class Overlay implements FrameRouter {
     selector = new RelaySelector(links);
     localStartId = view.getLocalStartId();
     cells = new CellMap(view, topology);
+    standbyLinks = new StandbyLinks(links, () -> cells, localStartId);
     links.setHistoryId(view.getHistoryId());
     deliveryCounter =
         metrics.counter("gtflow_forwarded_frames_total", "Frames that arrived in a bundle.");
@@ -430,47 +427,10 @@ public final class Overlay implements FrameRouter {
     }
     for (Entry entry : previous.getRunningEntries()) {
       if (cells.findRunningEntry(entry.node.startId()) == null) {
+        standbyLinks.recordFailure();
         messenger.failRelayedCalls(entry.node.address());
       }
     }
-    if (cells.isSparse() && !isStandbyScheduled) {
-      isStandbyScheduled = true;
-      loop.schedule(STANDBY_DELAY_NANOS, this::openStandbyLinks);
-    }
-  }
-
-  /**
-   * Connects the links of both routes, those between them, which replace a failed relay, and those
-   * of the two servers that would succeed the relays.
-   */
-  private void openStandbyLinks() {
-    isStandbyScheduled = false;
-    Entry local = cells.findRunningEntry(localStartId);
-    if (local == null || !cells.isSparse()) {
-      return;
-    }
-    List<Entry> candidates = listFirstRelays(local.cell, RelaySelector.CANDIDATE_COUNT);
-    candidates.forEach(relay -> openLink(relay, local));
-    int rank = candidates.indexOf(local);
-    for (int cell = 0; rank >= 0 && cell < cells.getCellCount(); cell++) {
-      List<Entry> relays = listFirstRelays(cell, RelaySelector.STANDBY_COLUMN_COUNT);
-      for (Entry relay : relays) {
-        // A successor needs only the relays of its own column.
-        if (rank < RelaySelector.STANDBY_COLUMN_COUNT || relay.column % 2 == local.column % 2) {
-          openLink(relay, local);
-        }
-      }
-    }
-  }
-
-  private void openLink(Entry neighbor, Entry local) {
-    if (neighbor != local && !links.isConnected(neighbor.node)) {
-      links.getLink(neighbor).sendProbe();
-    }
-  }
-
-  private List<Entry> listFirstRelays(int cell, int maxCount) {
-    List<Entry> relays = cells.listRelays(cell, 0);
-    return relays.subList(0, Math.min(maxCount, relays.size()));
+    standbyLinks.scheduleRound();
   }
 }

@@ -38,14 +38,16 @@ final class RelaySelector {
       }
       boolean isRegular = candidateCount++ < 2;
       // This node would dial every other cell, so it replaces no relay that merely is unproven.
-      if (relay == local ? isRegular : isReliable(link, column)) {
+      boolean isReady = links.isReadyToRelay() || column >= STANDBY_COLUMN_COUNT;
+      if (relay == local ? isRegular && isReady : isReliable(link, column)) {
         if (!isSecondary || firstReliable != null) {
           return relay;
         }
         firstReliable = relay;
         continue;
       }
-      if (isRegular) {
+      // The standby links' next round dials it otherwise.
+      if (isRegular && relay != local && links.isConnected(relay.node)) {
         links.getLink(relay).probeIfUnproven();
       }
       if (firstOther == null) {
@@ -55,7 +57,9 @@ final class RelaySelector {
       }
     }
     if (firstReliable != null) {
-      return firstOther == null ? firstReliable : firstOther;
+      // A request is better off on the primary route than waiting for a new relay's dials.
+      Link link = firstOther == null ? null : links.findLink(firstOther);
+      return link != null && link.isNeighborReady() ? firstOther : firstReliable;
     }
     return isSecondary && secondOther != null ? secondOther : firstOther;
   }
