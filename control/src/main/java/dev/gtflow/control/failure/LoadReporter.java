@@ -30,9 +30,8 @@ public final class LoadReporter {
   /** Fewer long pauses in a minute may be one incident, such as a long collection. */
   public static final int MIN_RECURRING_PAUSE_COUNT = 4;
 
-  /** On 400 virtual machines, the median was 7, and a tenth had over 30. */
-  public static final int CONTENDED_STEAL_PERCENT =
-      Integer.getInteger("gtflow.contendedStealPercent", 18);
+  /** On 400 virtual machines, the median was about 7, and the 90th percentile 30. */
+  public static final int CONTENDED_STEAL_PERCENT = 18;
 
   private static final long PAUSE_HISTORY_NANOS = MINUTES.toNanos(1);
 

@@ -57,7 +57,7 @@ public final class Overlay implements FrameRouter {
   /** A tick's shards pass a relay at once, and commits wait for all of their bytes. */
   private static final long SHARD_BYTES_PER_SECOND_PER_RELAY = 256 << 10;
 
-  private static final int MIN_SHARD_RELAY_COUNT = Integer.getInteger("gtflow.shardRelayCount", 2);
+  private static final int MIN_SHARD_RELAY_COUNT = 2;
 
   /** The frames that this node has got from {@code link} in one bundle. */
   private record Arrival(Link link, long sequence) {}

@@ -23,8 +23,7 @@ import java.util.Locale;
  */
 final class WriteQueue {
   /** A write costs a small machine 0.1 to 0.2 ms, and its reply as much again. */
-  private static final long PAUSE_NANOS_PER_WRITE =
-      MICROSECONDS.toNanos(Long.getLong("gtflow.relayPauseMicros", 500));
+  private static final long PAUSE_NANOS_PER_WRITE = MICROSECONDS.toNanos(500);
 
   private static final long MIN_PAUSE_NANOS = MILLISECONDS.toNanos(2);
   private static final long MAX_PAUSE_NANOS = MILLISECONDS.toNanos(40);
