@@ -57,6 +57,7 @@ final class DirectRangeReader {
 
   private final List<Read> reads = new ArrayList<>();
   private long slowEndNanos = Long.MIN_VALUE;
+  private long lastSlowReadNanos = Long.MIN_VALUE;
   private boolean isTicking;
   private boolean hasRead;
 
@@ -130,9 +131,13 @@ final class DirectRangeReader {
     read.endNanos = mainLoop.nowNanos();
     if (read.endNanos - startNanos < SLOW_READ_NANOS) {
       reads.remove(read);
-    } else {
+      return;
+    }
+    // A single pause of this process prolongs all reads that overlap it, but no later one.
+    if (lastSlowReadNanos <= startNanos && lastSlowReadNanos >= startNanos - SLOW_READ_NANOS) {
       markDiskSlow();
     }
+    lastSlowReadNanos = read.endNanos;
   }
 
   private void handleTick() {
