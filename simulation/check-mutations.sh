@@ -147,6 +147,10 @@ check_mutation dirty_keys_are_evicted KeyCache \
   'return !dirtySlots.get(slot)' 'return true'
 check_mutation manifest_precedes_its_flush StateLog \
   'isManifestDue() || (flags != 0 && passFlushBytes == 0)' 'isManifestDue() || (flags != 0 && (lastFlushNumber = 0) == 0)'
+check_mutation checkpoint_omits_appended_entries AppendedEntries \
+  'unloggedBytes += end - openEnd;' ''
+check_mutation filter_omits_subkeys RunEncoder \
+  'addFingerprint(KeyFilter.computeFingerprint(keyFingerprint, position));' ''
 check_mutation restore_omits_timer_index TimerIndex \
   'hasEntries ? Long.MIN_VALUE : NONE' 'NONE'
 check_mutation deduplication_forgets_early HorizonDeduplicator \

@@ -63,6 +63,7 @@ enum Feature {
   static final List<Set<Feature>> COMBINATIONS =
       List.of(
           Set.of(BLOCKING_READ, DISK_READ_LATENCY),
+          Set.of(DIRECT_READ, DISK_READ_LATENCY, APPENDED_ENTRIES, RUN_SWEEP),
           Set.of(BLOCKING_READ, STATE_MIGRATION),
           Set.of(BLOCKING_READ, STATE_IMPORT, DEAD_LETTER),
           Set.of(RUN_SHARING, TIMER_INDEX_READ, PAGE_REBUILD),

@@ -11,6 +11,7 @@ public interface MapState<M, V> extends KeyedState {
 
   void put(M mapKey, V value);
 
+  /** Like {@link #put}, it does not look the entry up in stored state. */
   void remove(M mapKey);
 
   /** Visits the entries in unspecified order. {@code action} must not modify the map. */
