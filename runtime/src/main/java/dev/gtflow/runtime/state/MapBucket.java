@@ -100,6 +100,21 @@ final class MapBucket {
     return NO_ENTRY;
   }
 
+  /** Changes the value of the entry found last, if that has {@code key} and an equal length. */
+  static boolean tryReplaceLastFound(byte[] bucket, Text key, Text value) {
+    int entry = getLastFound(bucket);
+    if (entry == 0 || !isPresent(bucket, entry) || !getKey(bucket, entry).equals(key)) {
+      return false;
+    }
+    int valuePosition = skipItem(bucket, entry + 1);
+    if (getItem(bucket, valuePosition).getLength() != value.getLength()) {
+      return false;
+    }
+    bucket[entry] |= CHANGED;
+    setItem(bucket, valuePosition, value);
+    return true;
+  }
+
   /** Sets a value, or with null removes it. Returns the bucket, or its larger replacement. */
   static byte[] putEntry(
       byte[] bucket, Text key, int hash, @Nullable Text value, boolean isChange) {

@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.state;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.CodecClasses;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
@@ -29,11 +30,20 @@ final class MapColumn<M, V> extends CellColumn implements MapState<M, V>, Conver
   /** The first of {@link #scannedBuckets} that is not a copy. */
   private int firstSharedScan;
 
+  /** Whether a map key can be retained, and has the same bytes whenever it is passed. */
+  private final boolean hasConstantKeys;
+
+  /** A put usually follows a get of the same object, and then needs no encoding. */
+  private Object lastMapKey = this;
+
+  private Text lastEncodedKey = Text.of("");
+
   MapColumn(KeyedStore store, Codec<M> keyCodec, Codec<V> valueCodec, CollectionColumn largeMaps) {
     super(store);
     this.keyCodec = new StateCodec<>(store, keyCodec);
     this.valueCodec = new StateCodec<>(store, valueCodec);
     this.largeMaps = largeMaps;
+    hasConstantKeys = keyCodec.hasImmutableValues() && CodecClasses.isCacheable(keyCodec);
     largeMaps.filterSubkeys();
     cache = RowStateGenerator.createEntryCache(store, valueCodec);
   }
@@ -55,19 +65,19 @@ final class MapColumn<M, V> extends CellColumn implements MapState<M, V>, Conver
   @Override
   public @Nullable V get(M mapKey) {
     if (isLarge()) {
-      Text value = largeMaps.findValue(keyCodec.encodeUnchecked(mapKey));
+      Text value = largeMaps.findValue(encodeKey(mapKey));
       return value == null ? null : valueCodec.decode(value);
     } else if (!cells.contains(store.currentSlot)) {
       return null;
     }
-    Text key = keyCodec.encodeUnchecked(mapKey);
+    Text key = encodeKey(mapKey);
     V cached = cache == null ? null : cache.findValue(key);
     return cached != null ? cached : readFromBucket(key);
   }
 
   @Override
   public void put(M mapKey, V value) {
-    Text key = keyCodec.encodeUnchecked(mapKey);
+    Text key = encodeKey(mapKey);
     Text encoded = valueCodec.encodeUnchecked(value);
     if (keyCodec.exceedsLimit(key) || valueCodec.exceedsLimit(encoded)) {
       checkOversizedEntry(key, encoded);
@@ -77,7 +87,7 @@ final class MapColumn<M, V> extends CellColumn implements MapState<M, V>, Conver
 
   @Override
   public void remove(M mapKey) {
-    update(keyCodec.encodeUnchecked(mapKey), null);
+    update(encodeKey(mapKey), null);
   }
 
   @Override
@@ -164,6 +174,18 @@ final class MapColumn<M, V> extends CellColumn implements MapState<M, V>, Conver
       addToTotal(slot, -1);
       setCell(slot, null);
     }
+  }
+
+  /** Returns a view that is valid until the next call. */
+  @SuppressWarnings("ReferenceEquality") // An equal key is merely encoded again.
+  private Text encodeKey(M mapKey) {
+    if (mapKey != lastMapKey) {
+      // A codec that throws has overwritten the last key's bytes.
+      lastMapKey = this;
+      lastEncodedKey = keyCodec.encodeUnchecked(mapKey);
+      lastMapKey = hasConstantKeys ? mapKey : this;
+    }
+    return lastEncodedKey;
   }
 
   private boolean isLarge() {
@@ -279,6 +301,12 @@ final class MapColumn<M, V> extends CellColumn implements MapState<M, V>, Conver
   private byte[] putEntry(int slot, Text key, @Nullable Text value, boolean isChange) {
     invalidateCache(slot);
     byte[] previous = cells.get(slot);
+    if (previous != null
+        && value != null
+        && isChange
+        && MapBucket.tryReplaceLastFound(previous, key, value)) {
+      return previous;
+    }
     long previousCount = countEntries(previous);
     byte[] bucket =
         MapBucket.putEntry(

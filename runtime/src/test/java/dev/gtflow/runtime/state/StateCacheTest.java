@@ -1,7 +1,9 @@
 package dev.gtflow.runtime.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.gtflow.api.codec.CodecException;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Utf8;
 import dev.gtflow.api.state.MapState;
@@ -27,6 +29,10 @@ class StateCacheTest {
   private final KeyedStore store = KeyedStore.createInMemory(new StateMemory(1 << 30), 1);
   private final MapState<String, Entry> map =
       store.createMapState("map", Codecs.STRING, Codecs.ofRecord(Entry.class));
+  private final MapState<byte[], Long> countsByBytes =
+      store.createMapState("bytes", Codecs.BYTES, Codecs.LONG);
+  private final MapState<Entry, Long> countsByEntry =
+      store.createMapState("entries", Codecs.ofRecord(Entry.class), Codecs.LONG);
   private String currentKey = "";
 
   StateCacheTest() {
@@ -65,6 +71,29 @@ class StateCacheTest {
         store.getLog().writeSection();
       }
     }
+  }
+
+  @Test
+  void aMapKeyThatChangesAfterAGetIsEncodedAgain() {
+    selectKey("key");
+    byte[] mapKey = {1};
+    countsByBytes.put(mapKey, 1L);
+    mapKey[0] = 2;
+    countsByBytes.put(mapKey, 2L);
+
+    assertThat(countsByBytes.get(new byte[] {1})).isEqualTo(1);
+    assertThat(countsByBytes.get(new byte[] {2})).isEqualTo(2);
+  }
+
+  @Test
+  void aMapKeyThatCannotBeEncodedLeavesTheLastOneIntact() {
+    selectKey("key");
+    Entry mapKey = new Entry("a", "b", 1);
+    countsByEntry.put(mapKey, 1L);
+
+    assertThatThrownBy(() -> countsByEntry.get(new Entry("other", "\uD800", 2)))
+        .isInstanceOf(CodecException.class);
+    assertThat(countsByEntry.get(mapKey)).isEqualTo(1);
   }
 
   @Test
