@@ -44,6 +44,6 @@ public final class CodecClasses {
     }
     return codec instanceof Codecs.FunctionCodec<?> function
         ? function.elementCodecs().stream().allMatch(CodecClasses::isCacheable)
-        : codec instanceof StringCodec;
+        : codec instanceof StringCodec || codec instanceof LongCodec;
   }
 }

@@ -29,8 +29,7 @@ public final class Codecs {
           Schema.ofScalar(Schema.Kind.BOOLEAN), Encoder::writeBoolean, Decoder::readBoolean);
   public static final Codec<Integer> INT =
       new FunctionCodec<>(Schema.ofScalar(Schema.Kind.INT), Encoder::writeInt, Decoder::readInt);
-  public static final Codec<Long> LONG =
-      new FunctionCodec<>(Schema.ofScalar(Schema.Kind.LONG), Encoder::writeLong, Decoder::readLong);
+  public static final Codec<Long> LONG = new LongCodec(Schema.ofScalar(Schema.Kind.LONG));
   public static final Codec<Double> DOUBLE =
       new FunctionCodec<>(
           Schema.ofScalar(Schema.Kind.DOUBLE), Encoder::writeDouble, Decoder::readDouble);
@@ -181,7 +180,7 @@ public final class Codecs {
     return maxBytes;
   }
 
-  private static long checkScalar(Object value) {
+  static long checkScalar(Object value) {
     Objects.requireNonNull(value, "cannot encode null");
     return Encoder.MAX_NUMBER_BYTES;
   }
