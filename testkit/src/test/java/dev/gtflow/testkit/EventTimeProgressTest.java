@@ -64,6 +64,29 @@ class EventTimeProgressTest {
   }
 
   @Test
+  void stringsOfOneMillisecondAreSortedByTheirBytesAndNotByLength() {
+    Job job =
+        (pipeline, parameters) ->
+            pipeline
+                .readEvents(
+                    "in",
+                    RecordFormat.ofJson(Charge.class),
+                    "gateway",
+                    Completeness.<Charge>of(
+                        charge -> Instant.ofEpochSecond(charge.seconds), List.of("north")))
+                .map("truck", Codecs.STRING, Charge::truck)
+                .keyBy(Key.ofString("all"), truck -> "")
+                .sortByTime("sort")
+                .writeTo("out", Guarantee.orderedBy(Key.ofString("all")).exactlyOnce());
+    JobTester tester = new JobTester(job, Map.of(), 0);
+
+    sendCharges(tester, "north", 1, "b", "ab", "c", "aaa");
+    sendMark(tester, "north", 2);
+
+    assertThat(tester.readSink("out", Codecs.STRING)).containsExactly("aaa", "ab", "b", "c");
+  }
+
+  @Test
   void anEndedProducerThatIsRemovedAndAddedBeginsAtItsStartTime() {
     JobTester.forEachSeed(
         JOB,

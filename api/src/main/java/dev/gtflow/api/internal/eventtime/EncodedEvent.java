@@ -25,8 +25,12 @@ record EncodedEvent(long timeMillis, Text value) {
         new Decoder().reset(value.getArray(), value.getOffset(), value.getLength()));
   }
 
-  /** Has the schema and the bytes of {@code events}. */
-  record ListCodec<T>(EventCodec<T> events) implements Codec<EncodedEvent> {
+  /** Returns a codec with the schema and the bytes of an {@link EventCodec}. */
+  static <T> Codec<EncodedEvent> createCodec(Codec<T> valueCodec) {
+    return new ListCodec<>(new EventCodec<>(valueCodec));
+  }
+
+  private record ListCodec<T>(EventCodec<T> events) implements Codec<EncodedEvent> {
     @Override
     public Schema getSchema() {
       return events.getSchema();

@@ -76,7 +76,7 @@ final class EventQueue<T> {
     this.codec = codec;
     Schema.Kind kind = codec.getSchema().kind();
     hasLengthPrefix = kind == Schema.Kind.STRING || kind == Schema.Kind.BYTES;
-    Codec<EncodedEvent> listCodec = new EncodedEvent.ListCodec<>(new EventCodec<>(codec));
+    Codec<EncodedEvent> listCodec = EncodedEvent.createCodec(codec);
     row = context.getRowState(name + "-bounds", Field.class);
     sorted = context.getListState(name, listCodec);
     unsorted = context.getListState(name + "-unsorted", listCodec);

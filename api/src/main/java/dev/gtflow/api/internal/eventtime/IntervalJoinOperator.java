@@ -1,6 +1,7 @@
 package dev.gtflow.api.internal.eventtime;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Encodings;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.KeyedContext;
@@ -32,43 +33,50 @@ public final class IntervalJoinOperator<T, U, R> implements TwoInputOperator<T, 
   private final KeyedContext<?> context;
   private final Emitter<R> emitter;
   private final Join<T, U, R> join;
-  private final ListState<Event<T>> lefts;
-  private final ListState<Event<U>> rights;
+  private final ListState<EncodedEvent> lefts;
+  private final ListState<EncodedEvent> rights;
+  private final Encoder encoder = new Encoder();
 
   public IntervalJoinOperator(KeyedContext<?> context, Emitter<R> emitter, Join<T, U, R> join) {
     this.context = context;
     this.emitter = emitter;
     this.join = join;
-    lefts = context.getListState("left-events", new EventCodec<>(join.leftCodec));
-    rights = context.getListState("right-events", new EventCodec<>(join.rightCodec));
+    lefts = context.getListState("left-events", EncodedEvent.createCodec(join.leftCodec));
+    rights = context.getListState("right-events", EncodedEvent.createCodec(join.rightCodec));
     ((EventTimeContext<?>) context).setOutputDelayMillis(join.afterMillis);
   }
 
   @Override
   public void processFirst(T left) {
-    lefts.add(new Event<>(context.getCurrentTimeMillis(), left));
+    lefts.add(encodeRecord(left, join.leftCodec));
     expireAndSchedule();
   }
 
   @Override
   public void processSecond(U right) {
-    rights.add(new Event<>(context.getCurrentTimeMillis(), right));
+    rights.add(encodeRecord(right, join.rightCodec));
     expireAndSchedule();
   }
 
   @Override
   public void onTimer(long timeMillis) {
-    Event<T> left = lefts.peekFirst();
+    EncodedEvent left = lefts.peekFirst();
     if (left != null && getDueMillis(left) <= timeMillis) {
       lefts.removeFirst();
+      T value = left.decodeValue(join.leftCodec);
       // A failing joiner makes only this record a dead letter, and the key continues.
       context.runIsolated(
-          () -> emitResults(left), () -> Encodings.formatValue(join.leftCodec, left.value()));
+          () -> emitResults(left, value), () -> Encodings.formatValue(join.leftCodec, value));
     }
     expireAndSchedule();
   }
 
-  private void emitResults(Event<T> left) {
+  private <V> EncodedEvent encodeRecord(V record, Codec<V> codec) {
+    return EncodedEvent.encodeEvent(
+        new Event<>(context.getCurrentTimeMillis(), record), codec, encoder);
+  }
+
+  private void emitResults(EncodedEvent left, T value) {
     boolean[] hasMatch = {false};
     rights.forEach(
         right -> {
@@ -76,20 +84,20 @@ public final class IntervalJoinOperator<T, U, R> implements TwoInputOperator<T, 
           if (right.timeMillis() >= left.timeMillis() - join.beforeMillis
               && right.timeMillis() < getDueMillis(left)) {
             hasMatch[0] = true;
-            emitter.emit(join.joiner.apply(left.value(), Optional.of(right.value())));
+            emitter.emit(join.joiner.apply(value, Optional.of(right.decodeValue(join.rightCodec))));
           }
         });
     if (!hasMatch[0] && join.emitsUnmatched) {
-      emitter.emit(join.joiner.apply(left.value(), Optional.empty()));
+      emitter.emit(join.joiner.apply(value, Optional.empty()));
     }
   }
 
   /** Removes the right records that no waiting or future left record can match. */
   private void expireAndSchedule() {
     long nowMillis = context.getCurrentTimeMillis();
-    Event<T> left = lefts.peekFirst();
+    EncodedEvent left = lefts.peekFirst();
     long firstNeededMillis = (left == null ? nowMillis : left.timeMillis()) - join.beforeMillis;
-    Event<U> right;
+    EncodedEvent right;
     while ((right = rights.peekFirst()) != null && right.timeMillis() < firstNeededMillis) {
       rights.removeFirst();
     }
@@ -100,7 +108,7 @@ public final class IntervalJoinOperator<T, U, R> implements TwoInputOperator<T, 
     }
   }
 
-  private long getDueMillis(Event<T> left) {
+  private long getDueMillis(EncodedEvent left) {
     return left.timeMillis() + join.afterMillis + 1;
   }
 }
