@@ -145,3 +145,21 @@ The last was dropped for a run of the multicast, which was ready by then. Both r
 ## Two relays for each cell
 
 The questions: does a quorum get faster with two or four relays for a cell's shards; do batches really miss their tick; what do the spare members gain by themselves; and what is a node's CPU time once its code is compiled?
+
+Revision 10072298 also has [waves and a shared tick clock](waves.md), and chooses relays by their steal time. All four runs were exact.
+
+| Seconds 50 to 82 | Default | Four relays | No wait for late batches | Quorum of 240 | Default, seconds 140 to 180 |
+|---|---|---|---|---|---|
+| `billing` p99, s | 1.1 | 1.0 | 1.0 | 0.9 | 0.9 |
+| Mean wait for a write quorum, ms | 115 | 107 | 99 | 112 | 78 |
+| Median machine, % of its core: the main loop; the node process | 7.7; 14.1 | 7.8; 14.0 | 7.7; 13.4 | 6.9; 12.2 | 6.1; 11.7 |
+| Median relay: idle, % | 46 | 49 | 46 | 53 | 58 |
+
+The variants are within the noise. Compiled code matters more than any of them, and the optimizing compiler still took 2.2% of the core after 140 s.
+
+The longest latency was 1.4 s after one kill, 11.2 s with 45% silent, 7.6 s in the 35 s after their return, and 3.1 s after 10% were killed. In the mass failure, tasks were assigned after 4.0 s, and half, 90% and all were restored after 7.1, 7.6 and 9.7 s.
+The last ran on servers that had just become relays. The 7.6 s were a planned move to the one machine that was four times slower than the others; light tasks now stay where they are.
+
+## Ticks without a margin
+
+The questions: what does a phase of 0 gain, and what remains of the stalls without planned moves?
