@@ -83,9 +83,10 @@ The routine case at its full size and rate ran once, at `11cb0896`, with four co
 it mostly took 100,000 to 460,000 events/s on under four cores, and afterwards 1.2 to 1.8 million, also with a server down. The machine's host withheld 720 CPU-seconds during that run, so whether the store waited for a disturbed disk or for
 itself is unknown. At 1.2 million events/s the nodes took about 3 µs an event. A server's peaks were 858 MiB resident and 4.5 GiB of disk.
 
+[The next entry](large-target.md) explains that fill, and has the later measurements.
+
 ## What remains
 
-1. Repeat the routine case on an undisturbed machine, and record why tasks wait if the fill is slow again.
-2. `--memory-limit` evicts twice a second, so peaks exceed the limit by up to 30%. A memory cgroup for each node would enforce it exactly.
-3. With `--retention`, sinks are not read a second time after a fault. That needs checksums for ranges of offsets.
-4. The presets `billion` and `cluster` have not run.
+1. `--memory-limit` evicts twice a second, so peaks exceed the limit by up to 40%. A memory cgroup for each node would enforce it exactly.
+2. With `--retention`, sinks are not read a second time after a fault. That needs checksums for ranges of offsets.
+3. The preset `cluster` has not run.

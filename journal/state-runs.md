@@ -83,10 +83,10 @@ Three servers, the load generator and the checker shared three cores: `gtflow be
 
 ## What remains, in order
 
-1. Measure the full target on idle machines, and with the page cache limited. A page read costs three thread wake-ups; a task could read a local page itself if that could be hedged and survive an interrupt.
-2. After a repartitioning, the old runs are freed only near the end of the copy, so the disks need room for both. Copy in the order of the old logs, or free whole runs out of order.
+1. [The large target](large-target.md#what-remains-in-order) has its own list.
+2. After a repartitioning, much of the old runs is freed only near the end of the copy, so the disks need room for both. Free whole runs out of order.
 3. Share runs in migrations, by converting entries on load; they carry a schema number, which nothing sets yet. Likewise for chains without a source or sink, whose tasks are deleted at once.
 4. The cache does not use entries' expiry yet. `dropColumn` would free a removed state without visiting its keys.
-5. A backup keeps all run logs untrimmed until each is copied, so disks grow by the merges' output meanwhile. It also copies runs that the last manifest no longer needs.
+5. A backup also copies runs that the last manifest no longer needs.
 6. A server writes one extent at a time, with two syncs, on the thread that also scrubs. Hundreds of busy logs on one server would need more threads; simulated nodes with dozens of tasks and tiny runs already wait for it.
 7. What a failed owner wrote stays until the runs before it are trimmed, so a task that fails in every merge grows its log by one run each time.

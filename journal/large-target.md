@@ -1,0 +1,90 @@
+# Toward the large target
+
+The target: three servers of 1 GiB remember 300 million events on one machine (*routine*), and 1 billion on three, at 1.5 million events/s, 2 µs of CPU an event and a p99 of 1 s. A lost server may stall its keys for 5 s.
+[The workload](large-workload.md) and [the store](state-cache.md) have their own entries, and [Performance](../docs/performance.md#large-state) the present figures. Most runs preceded the rebase of their commit.
+
+## Where the time goes
+
+*Before* is `27ac6747` with a third of the routine case's trucks and rate, on four shared cores of an Intel Xeon virtual machine: one run, divided by a profile. *After* is `9475e703` with the whole routine case, on an idle AMD EPYC
+virtual machine: three runs, by `bench/thread-cpu` over 20 s. The hardware differs, so the columns give **no ratio**.
+
+| ns for each event | Before | After | Limit |
+|---|---|---|---|
+| Tasks, and their page reads | 1,950 | About 1,070, the remainder | 400 for the job, 30 to append, and 35 to 230 for reads of 30 µs |
+| Main loops | 490 | 260 to 300 | |
+| Collector | 300 | 135 to 145 | |
+| Journals and extents | 350 | 165 to 190 | 75 to write 50 bytes three times, as `dd` does |
+| Merges | 190 | 45 to 55 | 20 |
+| JIT compilers | Excluded | 75 to 95 | |
+| All | 3,320 | About 1,800 | About 700 |
+
+The servers use under a quarter of their cores, and the three tasks are equally loaded, so none is last. **What limits a task is waiting for the disk.** 0.75% of the events look up an old entry inside job code, and such reads overlap with
+nothing. A warm routine task finds 85% of them in memory. A task that has just moved, or has a third of a billion events, finds almost none: 3,750 reads a second, of 0.1 ms on an idle disk and 0.2 to 1 ms on the disks that we had.
+
+| Local run with a kill, at 133,000 events/s for each task | Waits for each event | Time in reads |
+|---|---|---|
+| Tasks that stayed | 0.11% | 27% |
+| The task that moved, for 20 s | 0.5 to 0.9% | 55 to 70% |
+
+## What each change gained
+
+All are single runs on the shared cores, so counts are exact, and times are good to about 30%.
+
+| Change | Before | After |
+|---|---|---|
+| Ascending entries go to prefix-compressed blocks, which a checkpoint copies; expiry moves a bound. Integer ids take 8 bytes instead of a varint | Adding, expiring, prefetching and logging entries: 26% of all CPU time | 10%, with ten times the keys in a task |
+| A step grows from 64 to 512 records while keys are missing, and appended entries leave the head after one block (made together) | A task with 333,000 trucks filled at 300,000 events/s, with 1.1 misses for each wait | 900,000 events/s; 4 misses for each wait |
+| Heads stay while a flush of entries is pending, and the clock's hand jumps (together) | 530,000 misses in 60 million events; 700,000 events/s on three tasks | None; 1.5 million |
+| Filters of maps' subkeys, and removals without a read | A page of every run for each `get` and `remove` | Under 1.7 pages for a `get` among five runs, indexes included; none for a `remove` |
+| Copies that no task reads bypass the page cache | Allocating cache pages took 4 to 18% of the CPU time with values of 1,000 bytes; 94 µs a record | 77 µs, together with other changes |
+| A child sweeps its parent's base in the order of the log | A simulated split of 30 MB needed 28 MB more disk | 25 MB |
+| The task reads a local page itself | Three wake-ups for each page | None. Not timed by itself |
+| Ten runs in a merge instead of six; sweeps from 40% instead of 30%; a longer tail | 53 bytes of runs for each event of a whole run | Not measured by itself |
+
+**A direct read cannot be hedged.** A disk that hangs therefore holds a task for 3 s, until it is moved, where it used to cost 150 ms. Slow disks still get hedged reads.
+
+## Three machines
+
+The question: does one task hold 500,000 events/s when no entry is cached, on real disks and sockets? Servers had four virtual cores, TLS, a heap of 614 MiB, and ballast that left 1.1 to 1.4 GiB to the server and its page cache.
+
+| `37e25c2e`, three partitions, one run | Result |
+|---|---|
+| Rate at 1 billion events | **About 800,000 events/s**, at 4.7 µs each. A task computed for 60% of the time and read for 35%, so its one thread was the limit. The run ended 12 minutes behind, and was not checked to its end |
+| Disk of a server | At most 18 GB |
+| A new server had all shards | Within 40 s |
+| One server's host withheld up to a whole core | Each of its reads then took 5 ms, and the task that moved to it slowed the whole job to 30,000 events/s. The controller did not move it away |
+
+## Against Flink with RocksDB
+
+One partition and 256 MiB: our heap, or Flink 2.2.1's heap and managed memory, in halves. Flink took checkpoints every 10 s, wrote one unsynced copy and generated its load in the job; we sync three copies, and receive the load over
+sockets. All files were in the page cache or could enter it. Single runs at `9475e703`, on four cores of a machine with a load of 30 to 140.
+
+| Workload, uniform keys | State for each byte of memory | µs a record: ours; Flink | Stall after a kill: ours; Flink | Our disk for each live byte |
+|---|---|---|---|---|
+| Values of 1,000 bytes | 10 | 77; 106 | 1.8; 7.7 s | 4.8 |
+| | 1 | 68 | 1.2 s | 7.3 |
+| Values of 200 bytes | 4 | 31; 35 | 1.6; 3.3 s | 5.5 |
+| Map entries of 1,000 bytes | 4 | 108; 98 | 5.2; 3.8 s | 5.4 |
+| New ids with an idle timer | 3 | 14; Flink stored 3.5 of 20 million in 300 s | 1.2 s | 7.9 |
+
+The target of a third of Flink's CPU time is **missed**. Of ours with large values, a fifth each went to the collector, to sockets and to extents: every byte is written 16 times. An id is stored twice, once in its timer's index.
+
+With `plainState=true`, 50 million events took **13 µs each** on the shared cores, and reached 200,000 events/s. A third of that is searches and insertions in the sorted pages of the map and the list, and a tenth is page reads.
+
+## Wrong guesses and rejected designs
+
+- The first full run's slow fill was blamed on the host. It was the store: each burst of 64 events was one step, and read one head.
+- A read of over 150 ms marked the disk as slow, so each full collection sent 5 s of reads through other threads. Now two such reads in a row do.
+- Attaching a profiler to a running node recompiled its code, and added 30% to the profile. Start it with the JVM.
+- Loading a truck's whole window at its first lookup, on paper: after a failover two routine tasks would need 300 MB, of 215. Both would still wait for most of the time.
+- A flush on another thread: it takes 3 to 6% of the CPU time, and needs a copy of the heads. Copying similar entries without comparing them was cheaper.
+- Filters in the base: 62 MB for a routine server's plain maps, above the whole index cache.
+
+## What remains, in order
+
+1. Overlap a server's reads by default: more partitions on servers with several cores, or a split of a task that mostly waits for reads.
+2. Count a task's read time when the controller judges a slow node.
+3. Run the routine case for ten minutes, with the outage of gateways, with doubled partitions and with a tenth of the state; then the `cluster` preset.
+4. Maps: hash their changes instead of sorting them at each put, and sort at the flush.
+5. Large values: store them apart from their keys, so that merges do not rewrite them.
+6. Sweep while flushes wait for space, also if no sweep is due. A growing store needs room for its upper levels a second time.
