@@ -2,10 +2,13 @@ package dev.gtflow.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.overlay.RelayFinder;
 import dev.gtflow.protocol.route.MoveAnnouncement;
 import dev.gtflow.protocol.route.RouteRequest;
 import dev.gtflow.protocol.route.RouteVersion;
@@ -14,6 +17,7 @@ import dev.gtflow.simulator.SimulatedNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -101,6 +105,29 @@ class FaultyTargetTest {
 
     assertThat(large.waitUntil("the task leaves", () -> isIdle(faulty)))
         .isBetween(Duration.ofSeconds(6), Duration.ofSeconds(12));
+  }
+
+  @Test
+  void failoverGivesNoTaskToTheSuccessorsOfFailedRelays() {
+    TestCluster large = TestCluster.startCluster(1, 64, 0);
+    JobInfo largeJob = large.createJob("job", 48);
+    ClusterView view = large.getLeader().getView();
+    List<TestNode> relays = large.listFollowers().stream().filter(node -> isIdle(node)).toList();
+    relays.forEach(node -> node.getProcess().kill());
+    large.simulator.runFor(Duration.ofSeconds(8));
+    Set<String> successorIds = RelayFinder.findRelayIds(view, node -> true);
+
+    large.listFollowers().stream()
+        .filter(node -> !relays.contains(node) && !successorIds.contains(node.id))
+        .limit(8)
+        .forEach(node -> node.getProcess().kill());
+    large.simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(largeJob.listTasks())
+        .map(task -> view.findOwner(task).orElseThrow())
+        .allMatch(NodeInfo::isRunning)
+        .filteredOn(owner -> successorIds.contains(owner.id()))
+        .doesNotHaveDuplicates();
   }
 
   @Test

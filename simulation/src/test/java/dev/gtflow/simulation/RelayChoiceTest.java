@@ -36,7 +36,7 @@ class RelayChoiceTest {
     workload.awaitCommand();
     List<SimulatedNode> nodes = workload.getCluster().getNodes();
     ClusterView view = getView(nodes.get(0));
-    Set<String> relayIds = RelayFinder.findRelayIds(view);
+    Set<String> relayIds = RelayFinder.findRelayIds(view, node -> true);
     List<SimulatedNode> relays =
         nodes.stream().filter(node -> relayIds.contains(getView(node).getLocalNodeId())).toList();
     assertThat(relays).hasSize(16).allMatch(node -> getView(node).getLocalAssignments().isEmpty());
@@ -45,7 +45,7 @@ class RelayChoiceTest {
 
     relay.setStealPercent(20);
     workload.runFor(Duration.ofSeconds(5));
-    assertThat(RelayFinder.findRelayIds(view)).hasSize(16).doesNotContain(relayId);
+    assertThat(RelayFinder.findRelayIds(view, node -> true)).hasSize(16).doesNotContain(relayId);
     workload.finishInput(Duration.ofSeconds(30));
     relay.setStealPercent(10);
     workload.runFor(Duration.ofSeconds(20));
@@ -53,7 +53,7 @@ class RelayChoiceTest {
     relay.setStealPercent(5);
     workload.runFor(Duration.ofSeconds(5));
 
-    assertThat(RelayFinder.findRelayIds(view)).isEqualTo(relayIds);
+    assertThat(RelayFinder.findRelayIds(view, node -> true)).isEqualTo(relayIds);
   }
 
   private static ClusterView getView(SimulatedNode node) {

@@ -32,7 +32,9 @@ final class Scheduler {
             health::getClientCondition,
             health::getCapacity,
             health::getBusyPermille,
-            RelayFinder.findRelayIds(context.replica()));
+            RelayFinder.findRelayIds(
+                context.replica(),
+                node -> draft.getNodeTable().isRunning(node.id(), node.startId())));
     placement.moveDisplacedTasks();
     preparer.removeObsolete(
         draft,
