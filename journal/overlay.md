@@ -103,13 +103,10 @@ The 391 workers of [400 processes](../docs/many-processes.md) now pass through t
 **The steady state is worse, and the cause is not known.** The later commit also has the new keyed store and producer protocol, and its CPU time peaks every 15 s. With 18 workers on 3 servers, 9acb93c8 took 0.52 cores and this version 0.56, with equal `billing` latency; `overlay=direct` took 0.52, and changed the
 acknowledgments' p50 by nothing (209 ms), and `billing`'s by 7 ms. In the simulation of 9 servers and 391 workers, 83% of quorums take under 32 ms; a fixed pause of 3 ms, with workers' frames held for 15 ms, gave 78%, and was not kept.
 
-## What remains, in order
+## What remains
 
-1. **Latency misses its target of 600 ms by a factor of two or more.** A quorum takes 160 ms on machines that are 63% idle, and a sync 9 ms of that. A record crosses two commits, a shuffle and a reader's confirmation.
-   Time each hop first. The suspects are relays on machines with much steal time, 22% at the 90th percentile, and the relays' own machines, whose idle time was not measured. Then choose relays by their delay, and keep tasks off them.
-2. **A main loop takes 11% of its core, or about 25 µs for each frame that it sends or receives**, sockets included. A profile is flat, with many look-ups in cold caches; the codecs are 8% of its Java time. Only fewer frames can bring a node near 7% of its core: a relay would write its cell's
-   small checkpoints as one entry. That changes fencing, so model it first.
-3. Find the loss on 400 processes, first with `overlay=direct`. Measure clusters of 64 to 200 machines: the threshold of 64 servers is the one at which the controller stops assuming full connections, not a measured one. The steps for heavy traffic have only a unit test.
-4. **Producers and readers still connect to every owner**, and small producers use their own proxy. With four load machines, they were about 60 of a node's frames a second. Relaying them needs the client's identity and permission in the
-   frame, set by the first node, and a disconnection notice to every target.
-5. Raft's grid and the witnesses open most of an ordinary node's 85 connections.
+[Multicasts and waves](waves.md) continue this work, and list what remains of it. They deleted `pairs` and `grid`, so the command above now accepts only `direct` and `cells`. Besides:
+
+1. Measure clusters of 64 to 200 machines: the threshold of 64 servers is the one at which the controller stops assuming full connections, not a measured one. The steps for heavy traffic have only a unit test.
+2. Small producers still use their own proxy. Relaying clients needs their identity and permission in the frame, set by the first node, and a disconnection notice to every target.
+3. Raft's grid and the witnesses open most of an ordinary node's 85 connections.
