@@ -74,6 +74,9 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--partitions", description = "Partitions of every stage.")
   private @Nullable Integer partitionCount;
 
+  @Option(names = "--auto-partitions", description = "Let the runtime split and merge them.")
+  private boolean hasAutomaticPartitions;
+
   @Option(names = "--stage-partitions", paramLabel = "STAGE=N", description = "Those of one stage.")
   private Map<String, Integer> stagePartitionCounts = new TreeMap<>();
 
@@ -156,7 +159,8 @@ final class BenchCommand implements Callable<Integer> {
                 stagePartitionCounts,
                 !isFusionDisabled,
                 benchmark.getRetentionMillis(),
-                latency.findMillis().orElse(Latencies.NONE)));
+                latency.findMillis().orElse(Latencies.NONE),
+                hasAutomaticPartitions));
         printElapsedTime("Deployed " + jobName, startNanos);
       }
       return benchmark.runLoad(job, cluster);

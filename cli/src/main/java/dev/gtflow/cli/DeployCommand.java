@@ -45,7 +45,8 @@ final class DeployCommand implements Callable<Integer> {
             partitions.getStageCounts(),
             !isFusionDisabled,
             retention.getRetentionMillis(),
-            latency.findMillis().orElse(Latencies.NONE));
+            latency.findMillis().orElse(Latencies.NONE),
+            partitions.isAutomatic());
     Bytes content = jar.readJar();
     client.callAdmin(admin -> admin.deployJob(name, content, options));
     command.commandLine().getErr().println("Job " + name + " is running.");

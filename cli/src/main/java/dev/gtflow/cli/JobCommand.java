@@ -164,6 +164,11 @@ final class JobCommand {
       @Mixin PartitionOptions partitions,
       @Mixin ClientOptions client)
       throws IOException {
+    if (partitions.isAutomatic()) {
+      client.callAdmin(admin -> admin.enableAutomaticPartitions(name));
+      command.commandLine().getErr().println("The partitions of job " + name + " follow its load.");
+      return;
+    }
     if (partitions.findDefaultCount().isEmpty() && partitions.getStageCounts().isEmpty()) {
       throw new ParameterException(
           command.subcommands().get("repartition"), "repartition needs --partitions");

@@ -6,6 +6,7 @@ import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.DiskUsage;
 import dev.gtflow.protocol.admin.JobSummary;
 import dev.gtflow.protocol.admin.Latencies;
+import dev.gtflow.protocol.admin.Partitioning;
 import dev.gtflow.protocol.admin.StageState;
 import dev.gtflow.protocol.admin.TaskSummary;
 import dev.gtflow.server.http.Json;
@@ -46,7 +47,7 @@ final class StatusCommand implements Callable<Integer> {
     } else {
       printNodes(status, output);
       printFailovers(status, output);
-      status.jobs().forEach(job -> printJob(job, output));
+      status.jobs().forEach(job -> printJob(job, status.timeMillis(), output));
     }
     return 0;
   }
@@ -92,11 +93,12 @@ final class StatusCommand implements Callable<Integer> {
     }
   }
 
-  private static void printJob(JobSummary job, PrintWriter output) {
+  private static void printJob(JobSummary job, long timeMillis, PrintWriter output) {
     output.printf("%nJob %s: %s%n", job.name(), job.state());
     if (job.latencyTargetMillis() != Latencies.NONE) {
       output.println("Latency target: " + job.latencyTargetMillis() + " ms");
     }
+    printPartitioning(job.partitioning(), timeMillis, output);
     job.warnings().forEach(warning -> output.println("Warning: " + warning));
     job.recordCounts().forEach(output::println);
     job.eventTimeProgress()
@@ -123,6 +125,23 @@ final class StatusCommand implements Callable<Integer> {
     if (job.keyedState().stream().anyMatch(state -> state.storedBytes() >= MIN_SHOWN_STATE_BYTES)) {
       printKeyedState(job.keyedState(), output);
     }
+  }
+
+  private static void printPartitioning(
+      Partitioning partitioning, long timeMillis, PrintWriter output) {
+    if (!partitioning.automatic()) {
+      return;
+    }
+    output.println("Partitions: auto");
+    for (Partitioning.Change change : partitioning.recentChanges()) {
+      output.printf(
+          "  %d s ago: %s%n",
+          Math.max(0, timeMillis - change.timeMillis()) / 1000,
+          TextTable.sanitizeText(change.description()));
+    }
+    partitioning
+        .obstacles()
+        .forEach(obstacle -> output.println("  Unchanged: " + TextTable.sanitizeText(obstacle)));
   }
 
   private static void printKeyedState(List<StageState> states, PrintWriter output) {

@@ -291,6 +291,11 @@ public final class ControlPlane {
   }
 
   /** Returns whether this node leads. The view's listeners run when that changes. */
+  /** See {@link LoadReporter#getCpuPercent}. */
+  public int getCpuPercent() {
+    return loadReporter.getCpuPercent();
+  }
+
   public boolean isLeader() {
     return raft != null && raft.isLeader();
   }

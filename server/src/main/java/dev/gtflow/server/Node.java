@@ -5,6 +5,7 @@ import dev.gtflow.control.ControlPlane;
 import dev.gtflow.control.time.ClockService;
 import dev.gtflow.protocol.admin.AccessState;
 import dev.gtflow.protocol.admin.ClusterStatus;
+import dev.gtflow.protocol.admin.Partitioning;
 import dev.gtflow.protocol.auth.Authenticator;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
@@ -31,6 +32,7 @@ import dev.gtflow.server.access.TokenService;
 import dev.gtflow.server.admin.AdminContext;
 import dev.gtflow.server.admin.AdminService;
 import dev.gtflow.server.admin.NodeDrain;
+import dev.gtflow.server.admin.ScalingService;
 import dev.gtflow.server.artifact.ArtifactClient;
 import dev.gtflow.server.artifact.ArtifactHost;
 import dev.gtflow.server.artifact.ArtifactLoader;
@@ -76,6 +78,7 @@ public final class Node {
   private final StatusService statusService;
   private final AdminContext adminContext;
   private final AdminService adminService;
+  private final ScalingService scalingService;
   private final JobCodeCache codeCache;
   private final TokenService tokens;
   private final MessagePolicy policy;
@@ -180,12 +183,16 @@ public final class Node {
                     storage.hasImpairedWrites(),
                     findProblem(),
                     storage.getDiskUsage(),
-                    control.listNodesUnreachableFromClients()));
+                    control.listNodesUnreachableFromClients(),
+                    control.getCpuPercent(),
+                    logs.listPinnedJobIds(),
+                    getPartitionings()));
     statusService =
         new StatusService(
             services, control, storage, statuses, identity::listKnownServers, authenticator);
     adminContext = new AdminContext(services, control, artifacts, builder, statuses);
     adminService = new AdminService(adminContext, taskHost);
+    scalingService = new ScalingService(adminContext, settings.scaling());
     cluster.addListener(this::removeMetricsOfDeletedJobs);
     cluster.addListener(
         () ->
@@ -236,6 +243,7 @@ public final class Node {
               routes.start();
               control.setClientJobFinder(routes::listClientJobs);
               adminService.start();
+              scalingService.start();
               tokens.start(adminService::refreshView);
               services
                   .messenger()
@@ -300,6 +308,10 @@ public final class Node {
     return Stream.concat(
             taskHost.getTaskStatuses().stream(), artifactHost.getTaskStatuses().stream())
         .toList();
+  }
+
+  private Map<Long, Partitioning> getPartitionings() {
+    return scalingService.getReports();
   }
 
   private void removeMetricsOfDeletedJobs() {

@@ -111,6 +111,11 @@ final class Administrator {
         () -> tolerateAbandonment(this::requestRepartitioning, AdminErrors.REPARTITION_FAILED));
   }
 
+  /** The job stays automatic until the next repartitioning. */
+  void enableAutomaticPartitions() {
+    startCommand("automatic partitions", () -> admin.enableAutomaticPartitions(job.getJobName()));
+  }
+
   void rewriteStates() {
     startCommand(
         "state get and set",

@@ -136,12 +136,12 @@ final class FaultInjector {
         administrator.startAndAbortChange(trigger);
       }
       case STATE_REWRITE -> administrator.rewriteStates();
-      case SLOW_STAGES -> {
-        Duration duration = schedule.drawDuration();
-        schedule.applyFor(
-            duration,
-            () -> workload.slowDownStages(Duration.ofMillis(random.nextInt(1, 100)), duration),
-            () -> workload.slowDownStages(Duration.ZERO, Duration.ZERO));
+      case SLOW_STAGES -> slowDownStages(schedule.drawDuration());
+      case AUTO_PARTITIONS -> {
+        administrator.enableAutomaticPartitions();
+        // Starts the clients and checks of range changes. Slow stages make the policy split.
+        workload.changeRangesFor(Duration.ZERO);
+        slowDownStages(schedule.drawDuration().plusSeconds(3));
       }
       case DEPLOY_AND_DELETE -> administrator.deployAndDeleteJob();
       case DRAIN_AND_RESTART ->
@@ -174,5 +174,12 @@ final class FaultInjector {
     if (node.getProcess().isAlive()) {
       node.restartProcess();
     }
+  }
+
+  private void slowDownStages(Duration duration) {
+    schedule.applyFor(
+        duration,
+        () -> workload.slowDownStages(Duration.ofMillis(random.nextInt(1, 100)), duration),
+        () -> workload.slowDownStages(Duration.ZERO, Duration.ZERO));
   }
 }

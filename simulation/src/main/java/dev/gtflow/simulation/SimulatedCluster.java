@@ -14,6 +14,7 @@ import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.server.Node;
 import dev.gtflow.server.NodeSettings;
 import dev.gtflow.server.artifact.ArtifactLoader;
+import dev.gtflow.server.scaling.ScalingLimits;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
@@ -33,6 +34,18 @@ import org.slf4j.LoggerFactory;
 final class SimulatedCluster {
   private static final Logger LOG = LoggerFactory.getLogger(SimulatedCluster.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** Short enough for automatic splits and merges within one seed. */
+  static final ScalingLimits SCALING_LIMITS =
+      new ScalingLimits(
+          Duration.ofMillis(250),
+          Duration.ofMillis(500),
+          Duration.ofMillis(500),
+          Duration.ofSeconds(3),
+          200,
+          600,
+          16 << 20);
+
   private static final Duration MAX_REPOSITORY_LATENCY = Duration.ofMillis(300);
 
   private final Simulator simulator;
@@ -334,7 +347,8 @@ final class SimulatedCluster {
             shape.tasks(),
             shape.source(),
             shape.sink(),
-            shape.topology());
+            shape.topology(),
+            SCALING_LIMITS);
     return new SimulatedNode(
         simulator, node.address(), settings, simulator.createDisk(), artifactLoader);
   }

@@ -134,7 +134,8 @@ final class SimulatedNode {
             settings.tasks(),
             settings.source(),
             settings.sink(),
-            settings.topology());
+            settings.topology(),
+            settings.scaling());
   }
 
   /** Sets the memory budget of later processes. */

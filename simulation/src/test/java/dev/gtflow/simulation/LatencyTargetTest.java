@@ -97,7 +97,7 @@ class LatencyTargetTest {
             (jar, parameters) -> Jobs.build(LatencyTargetTest::defineJob, parameters),
             "cluster" + clusterCount++),
         new DeployOptions(
-            Map.of(), Optional.of(3), Map.of("check", 2), true, Map.of(), latencyMillis));
+            Map.of(), Optional.of(3), Map.of("check", 2), true, Map.of(), latencyMillis, false));
   }
 
   private void upgradeJob(DeployedJob job, UpgradeOptions options) {

@@ -65,6 +65,7 @@ final class RangeTestJob {
   final SimulatedCluster cluster;
   private final AdminClient admin;
   private int httpRecordCount;
+  private Duration recordCost = Duration.ZERO;
 
   RangeTestJob(int partitionCount, Map<String, Long> retentionMillis) {
     simulator = new Simulator(1);
@@ -107,6 +108,10 @@ final class RangeTestJob {
     assertThat(countsByKey)
         .hasSize(KEY_COUNT)
         .allSatisfy((key, counts) -> assertThat(counts).as(key).isEqualTo(expected));
+  }
+
+  void setRecordCost(Duration cost) {
+    recordCost = cost;
   }
 
   <T> T await(CompletableFuture<T> future) {
@@ -214,6 +219,7 @@ final class RangeTestJob {
         simulator.chargeTime(SLOW_KEY_COST.toNanos());
         return;
       }
+      simulator.chargeTime(recordCost.toNanos());
       count.set(count.getOrDefault(0L) + 1);
       output.emit(line + "," + count.get());
     };

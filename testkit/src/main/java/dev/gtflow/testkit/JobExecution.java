@@ -75,7 +75,8 @@ final class JobExecution {
                 chosen.stagePartitionCounts(),
                 chosen.fusion(),
                 Math.toIntExact(deploymentId * MAX_GROUP_COUNT),
-                chosen.checksRecords()));
+                chosen.checksRecords(),
+                chosen.isAutomatic()));
     for (ChainPlan chain : plan.chains()) {
       tasksByGroup.put(
           chain.groupId(),

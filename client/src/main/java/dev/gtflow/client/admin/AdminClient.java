@@ -143,7 +143,18 @@ public final class AdminClient {
                 runOperation(
                     CHANGE_TIMEOUT,
                     operationId ->
-                        new RepartitionJob(operationId, job, partitionCount, stageCounts)));
+                        new RepartitionJob(operationId, job, partitionCount, stageCounts, false)));
+  }
+
+  /** Lets the runtime split and merge a job's ranges by load, until {@link #repartitionJob}. */
+  public CompletableFuture<Void> enableAutomaticPartitions(String name) {
+    return findJob(name)
+        .thenCompose(
+            job ->
+                runOperation(
+                    CHANGE_TIMEOUT,
+                    operationId ->
+                        new RepartitionJob(operationId, job, Optional.empty(), Map.of(), true)));
   }
 
   /** Splits or merges ranges of the tasks that run a stage; see {@link ChangeRange}. */

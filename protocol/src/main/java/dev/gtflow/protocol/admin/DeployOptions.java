@@ -12,6 +12,9 @@ import java.util.TreeMap;
  *     the cluster chooses
  * @param retentionMillis by sink name, the age at which records are deleted
  * @param latencyMillis the target from send to committed output, or {@link Latencies#NONE}
+ * @param hasAutomaticPartitions whether the runtime splits and merges ranges by load, starting from
+ *     the counts. That lets a job use added servers. It is off by default until it has had an
+ *     independent history check; see journal/automatic-partitions.md
  */
 public record DeployOptions(
     Map<String, String> parameters,
@@ -19,7 +22,8 @@ public record DeployOptions(
     Map<String, Integer> stagePartitionCounts,
     boolean isFusionEnabled,
     Map<String, Long> retentionMillis,
-    long latencyMillis) {
+    long latencyMillis,
+    boolean hasAutomaticPartitions) {
   public static final DeployOptions DEFAULT =
       new DeployOptions(Map.of(), Optional.empty(), Map.of(), true, Map.of());
 
@@ -29,7 +33,7 @@ public record DeployOptions(
     retentionMillis = Collections.unmodifiableMap(new TreeMap<>(retentionMillis));
   }
 
-  /** Creates options without a latency target. */
+  /** Creates options without a latency target, and with fixed partition counts. */
   public DeployOptions(
       Map<String, String> parameters,
       Optional<Integer> partitionCount,
@@ -42,7 +46,8 @@ public record DeployOptions(
         stagePartitionCounts,
         isFusionEnabled,
         retentionMillis,
-        Latencies.NONE);
+        Latencies.NONE,
+        false);
   }
 
   public DeployOptions withLatencyMillis(long newLatencyMillis) {
@@ -52,6 +57,18 @@ public record DeployOptions(
         stagePartitionCounts,
         isFusionEnabled,
         retentionMillis,
-        newLatencyMillis);
+        newLatencyMillis,
+        hasAutomaticPartitions);
+  }
+
+  public DeployOptions withAutomaticPartitions(boolean isAutomatic) {
+    return new DeployOptions(
+        parameters,
+        partitionCount,
+        stagePartitionCounts,
+        isFusionEnabled,
+        retentionMillis,
+        latencyMillis,
+        isAutomatic);
   }
 }

@@ -17,6 +17,7 @@ public record JobSummary(
     String name,
     String state,
     long latencyTargetMillis,
+    Partitioning partitioning,
     @Nullable String stallCause,
     List<String> warnings,
     List<RecordCount> recordCounts,

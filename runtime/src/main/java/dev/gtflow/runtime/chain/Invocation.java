@@ -23,6 +23,7 @@ final class Invocation {
   final KeyedStore store;
   final HashRange hashRange;
   final KeySampler keySampler = new KeySampler();
+  final HashSampler hashSampler;
 
   /** The keys of the batch that a keyed stage on the call stack is processing, if any. */
   private Object @Nullable [] activeKeys;
@@ -62,6 +63,7 @@ final class Invocation {
     this.store = store;
     this.partition = partition;
     this.hashRange = hashRange;
+    hashSampler = new HashSampler(hashRange);
     store.setStringKeySource(this::findStringKey);
   }
 
@@ -75,6 +77,7 @@ final class Invocation {
   /** Makes the first of {@code keys} the active key. */
   void activateKeys(Object[] keys, Codec<Object> keyCodec) {
     keySampler.recordBatch(keys);
+    hashSampler.recordBatch(keys, keyCodec, sliceTimeMillis);
     activeKeys = keys;
     activeKeyIndex = 0;
     activeKeyCodec = keyCodec;

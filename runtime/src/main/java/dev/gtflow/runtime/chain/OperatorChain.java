@@ -234,6 +234,11 @@ public final class OperatorChain {
     return invocation.keySampler.describeHotKeys();
   }
 
+  /** Returns routing hashes at equal steps of the recent load. Any thread may call this. */
+  public List<Long> listHashQuantiles() {
+    return invocation.hashSampler.listQuantiles();
+  }
+
   /** Returns the counts that the stages report. Any thread may call this. */
   public List<RecordCount> getRecordCounts() {
     List<RecordCount> counts = new ArrayList<>();

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TaskMonitor {
   private static final int HEAVY_PERMILLE = 800;
+  private static final int IDLE_PERMILLE = 50;
 
   /** The time of the oldest uncommitted change if there is none. */
   public static final long NO_CHANGE = -1;
@@ -51,6 +52,7 @@ public final class TaskMonitor {
   private volatile Supplier<List<StageState>> stageStates = List::of;
   private volatile Supplier<List<EventTimeProgress>> eventTimeProgress = List::of;
   private volatile Supplier<List<String>> hotKeys = List::of;
+  private volatile Supplier<List<Long>> hashQuantiles = List::of;
   private volatile long readStartNanos = NOT_READING;
   private volatile long userCodeStartNanos = NOT_IN_USER_CODE;
 
@@ -93,6 +95,12 @@ public final class TaskMonitor {
     this.stageStates = stageStates;
     this.eventTimeProgress = eventTimeProgress;
     this.hotKeys = hotKeys;
+    hashQuantiles = List::of;
+  }
+
+  /** Adds a thread-safe source, which the next {@link #setSources} drops. */
+  public void setHashQuantiles(Supplier<List<Long>> source) {
+    hashQuantiles = source;
   }
 
   public void enterUserCode(long nowNanos, BooleanSupplier isStopped) {
@@ -168,6 +176,7 @@ public final class TaskMonitor {
         meter.getInputLagMillis(nowNanos),
         meter.getBusyPermille(),
         meter.getBusyPermille() > HEAVY_PERMILLE ? hotKeys.get() : List.of(),
+        meter.getBusyPermille() > IDLE_PERMILLE ? hashQuantiles.get() : List.of(),
         producerLags.listProducers(
             nowNanos,
             ProducerLags.explainLag(

@@ -20,6 +20,7 @@ import java.util.Optional;
  * @param inputLagMillis how long input has waited at its producers without an acknowledgment
  * @param busyPermille the share of the time that its thread works
  * @param hotKeys its most frequent keys with their shares, if it is nearly always busy
+ * @param hashQuantiles ascending routing hashes at equal steps of its load, unless it is idle
  */
 public record TaskStatus(
     TaskId task,
@@ -37,4 +38,5 @@ public record TaskStatus(
     long inputLagMillis,
     int busyPermille,
     List<String> hotKeys,
+    List<Long> hashQuantiles,
     List<LaggingProducer> laggingProducers) {}

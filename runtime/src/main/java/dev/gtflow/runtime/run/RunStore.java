@@ -282,6 +282,20 @@ public final class RunStore {
         .sum();
   }
 
+  /** Like {@link #sumColumnBytes}, but counts only this store's share of a shared run. */
+  public long estimateOwnColumnBytes(int column) {
+    double byteCount = 0;
+    for (RunReference reference : reader.getReferences()) {
+      for (ColumnSummary summary : reference.run().getDescriptor().columns()) {
+        byteCount +=
+            summary.column() == column
+                ? reference.computeShare() * (double) summary.byteCount()
+                : 0;
+      }
+    }
+    return Math.round(byteCount);
+  }
+
   /** Frees the pages that earlier reads have left, and returns whether there were any. */
   public boolean tryDropRecentPages() {
     return reader.tryDropRecentPages();

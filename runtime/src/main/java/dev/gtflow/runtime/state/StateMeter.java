@@ -112,7 +112,7 @@ public final class StateMeter {
   }
 
   private void updateSizes(StoredKeys stored) {
-    long headBytes = stored.runs().sumColumnBytes(ColumnIds.HEAD);
+    long headBytes = stored.runs().estimateOwnColumnBytes(ColumnIds.HEAD);
     long sampleBytes = Arrays.stream(sampledBytes).sum();
     hasSizes = sampleBytes > 0 || headBytes == 0;
     Map<String, Long> sizes = new HashMap<>();
@@ -123,7 +123,8 @@ public final class StateMeter {
               ? 1.0 / columnCount
               : (double) (id < sampledBytes.length ? sampledBytes[id] : 0) / sampleBytes;
       sizes.put(
-          stored.ids().getName(id), stored.runs().sumColumnBytes(id) + (long) (share * headBytes));
+          stored.ids().getName(id),
+          stored.runs().estimateOwnColumnBytes(id) + (long) (share * headBytes));
     }
     bytesByColumn = sizes;
     if (sampleBytes > Math.max(MIN_SAMPLE_BYTES, headBytes)) {

@@ -155,6 +155,7 @@ public final class ChainDriver implements TaskComponent {
         this::describeStates,
         chain::getEventTimeProgress,
         chain::describeHotKeys);
+    monitor.setHashQuantiles(chain::listHashQuantiles);
   }
 
   /** Describes the stages that declare keyed state. Any thread may call this. */

@@ -107,10 +107,11 @@ final class Deployment {
         Planner.createPlan(
             graph,
             new PlanOptions(
-                options.partitionCount().orElse(defaultPartitionCount),
-                options.stagePartitionCounts(),
-                options.isFusionEnabled(),
-                0));
+                    options.partitionCount().orElse(defaultPartitionCount),
+                    options.stagePartitionCounts(),
+                    options.isFusionEnabled(),
+                    0)
+                .withAutomatic(options.hasAutomaticPartitions()));
     checkRetention(plan, options.retentionMillis());
     Latencies.checkMillis(options.latencyMillis());
     TaskLimit.checkDefinitionSize(plan, List.of(), options.parameters(), JobCatalog.JOB_CONFLICT);

@@ -18,10 +18,16 @@ import java.util.TreeMap;
 final class RepartitionPlanner {
   private RepartitionPlanner() {}
 
-  /** Returns the new plan, or empty if the job has its ranges. */
+  /** Returns the new plan, or empty if the job has its ranges and keeps them. */
   static Optional<ExecutionPlan> createPlan(JobInfo job, RepartitionJob request) {
     JobDefinition definition = JobDefinitions.decodeDefinition(job);
     ExecutionPlan oldPlan = definition.plan();
+    boolean wasAutomatic = oldPlan.options().isAutomatic();
+    if (wasAutomatic && request.partitionCount().isEmpty()) {
+      throw createRefusal(
+          "job \"%s\" has automatic partitions; add --partitions N to fix those of the other stages too"
+              .formatted(job.name()));
+    }
     ExecutionPlan plan;
     try {
       plan =
@@ -30,7 +36,8 @@ final class RepartitionPlanner {
     } catch (IllegalArgumentException e) {
       throw createRefusal(String.valueOf(e.getMessage()));
     }
-    if (listPartitionCounts(plan).equals(listPartitionCounts(oldPlan))
+    if (!wasAutomatic
+        && listPartitionCounts(plan).equals(listPartitionCounts(oldPlan))
         && Repartitioner.hasRanges(job, oldPlan)) {
       return Optional.empty();
     }
@@ -61,7 +68,8 @@ final class RepartitionPlanner {
         stageCounts,
         oldOptions.fusion(),
         definition.computeNextGroupId(),
-        oldOptions.checksRecords());
+        oldOptions.checksRecords(),
+        /* isAutomatic= */ false);
   }
 
   private static List<Integer> listPartitionCounts(ExecutionPlan plan) {

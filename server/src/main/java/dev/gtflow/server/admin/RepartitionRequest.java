@@ -9,6 +9,7 @@ import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -34,12 +35,19 @@ final class RepartitionRequest {
   CompletableFuture<Void> start() {
     return context
         .retryConflicts(isActive, this::advanceRequest)
-        .thenCompose(job -> context.waitUntilStarted(job.id(), isActive));
+        .thenCompose(
+            job ->
+                request.isAutomatic()
+                    ? CompletableFuture.completedFuture(null)
+                    : context.waitUntilStarted(job.id(), isActive));
   }
 
   private CompletableFuture<JobInfo> advanceRequest() {
     JobInfo job = context.getJob(request.job());
     JobDefinition definition = JobDefinitions.decodeDefinition(job);
+    if (request.isAutomatic()) {
+      return enableAutomaticPartitions(job, definition);
+    }
     if (ReconfigurationSteps.hasBegun(job, request.operationId())) {
       return CompletableFuture.completedFuture(requireSuccess(job));
     }
@@ -76,6 +84,21 @@ final class RepartitionRequest {
         .beginChange(
             job, request.operationId(), plan.get(), Optional.empty(), /* mustDrain= */ true)
         .thenApply(RepartitionRequest::requireSuccess);
+  }
+
+  private CompletableFuture<JobInfo> enableAutomaticPartitions(
+      JobInfo job, JobDefinition definition) {
+    boolean isSettled = AdminContext.isSettled(job);
+    if (isSettled && definition.plan().options().isAutomatic()) {
+      return CompletableFuture.completedFuture(job);
+    }
+    if (job.version() != request.job().version() || !isSettled) {
+      throw AdminContext.createConcurrentChangeError(job);
+    }
+    Bytes automatic = context.encodeDefinition(definition.withAutomaticPartitions());
+    return context
+        .getJobCatalog()
+        .updateJob(job.withContent(job.state(), job.groups(), automatic), false);
   }
 
   private static JobInfo requireSuccess(JobInfo job) {

@@ -65,7 +65,8 @@ final class UpgradePlanner {
             stageCounts,
             options.fusion(),
             definition.computeNextGroupId(),
-            options.checksRecords()),
+            options.checksRecords(),
+            options.isAutomatic()),
         oldPlan,
         rules::mapStageName);
   }

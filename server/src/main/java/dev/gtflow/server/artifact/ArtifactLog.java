@@ -78,6 +78,7 @@ final class ArtifactLog {
         0,
         0,
         List.of(),
+        List.of(),
         List.of());
   }
 

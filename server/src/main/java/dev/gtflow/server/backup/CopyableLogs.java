@@ -114,6 +114,16 @@ public final class CopyableLogs implements LogService {
     }
   }
 
+  /** Returns the jobs of which a backup pins logs on this node. */
+  public List<Long> listPinnedJobIds() {
+    return pinsById.values().stream()
+        .flatMap(pin -> pin.firstIndexes().keySet().stream())
+        .map(log -> log.task().jobId())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   private Optional<CopyableLog> findLog(LogId id) {
     return Optional.ofNullable(openLogs.get(id));
   }

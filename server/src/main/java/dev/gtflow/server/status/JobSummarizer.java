@@ -16,6 +16,7 @@ import dev.gtflow.protocol.admin.JobSummary;
 import dev.gtflow.protocol.admin.JobSummary.ChannelSummary;
 import dev.gtflow.protocol.admin.JobSummary.StageSummary;
 import dev.gtflow.protocol.admin.LaggingProducer;
+import dev.gtflow.protocol.admin.Partitioning;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.admin.StageState;
 import dev.gtflow.protocol.admin.TaskSummary;
@@ -62,7 +63,7 @@ final class JobSummarizer {
     this.statuses = statuses;
   }
 
-  JobSummary summarizeJob() {
+  JobSummary summarizeJob(List<Partitioning> partitioningReports) {
     List<TaskSummary> tasks = new ArrayList<>();
     List<TaskSummary> systemTasks = new ArrayList<>();
     for (TaskGroup group : job.groups()) {
@@ -87,6 +88,7 @@ final class JobSummarizer {
         job.name(),
         StatusService.formatConstant(job.state()),
         definition.latencyMillis(),
+        Partitioning.mergeReports(plan.options().isAutomatic(), partitioningReports),
         findRootCause(tasks).or(() -> findRootCause(systemTasks)).orElse(null),
         listDefinitionWarnings(),
         RecordCount.sumCounts(

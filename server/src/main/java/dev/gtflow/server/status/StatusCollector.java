@@ -1,6 +1,7 @@
 package dev.gtflow.server.status;
 
 import dev.gtflow.protocol.admin.DiskUsage;
+import dev.gtflow.protocol.admin.Partitioning;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.NodeInfo;
@@ -55,6 +56,8 @@ public final class StatusCollector {
    * @param fault why it fails its self-check, or empty; without a majority the metadata lacks this
    * @param problem a lesser problem with its storage
    * @param unreachableNodeIds the nodes that clients have reported to it
+   * @param backupJobIds the jobs of which a backup pins logs on it
+   * @param partitionings by job id, what it has decided as the leader
    */
   public record NodeReport(
       List<TaskStatus> tasks,
@@ -62,7 +65,10 @@ public final class StatusCollector {
       boolean hasImpairedWrites,
       Optional<String> problem,
       DiskUsage disk,
-      List<String> unreachableNodeIds) {}
+      List<String> unreachableNodeIds,
+      int cpuPercent,
+      List<Long> backupJobIds,
+      Map<Long, Partitioning> partitionings) {}
 
   private final ClusterView cluster;
   private final FailureReporter failureReporter;
@@ -114,7 +120,7 @@ public final class StatusCollector {
   }
 
   /** Returns the reports of those running {@code nodes} that answer in time. */
-  CompletableFuture<Map<String, NodeReport>> collectReports(Collection<NodeInfo> nodes) {
+  public CompletableFuture<Map<String, NodeReport>> collectReports(Collection<NodeInfo> nodes) {
     List<NodeInfo> runningNodes = nodes.stream().filter(NodeInfo::isRunning).toList();
     if (runningNodes.size() <= MAX_DIRECT_COUNT) {
       return collectDirectly(runningNodes);
@@ -184,7 +190,7 @@ public final class StatusCollector {
   }
 
   /** Omits statuses of superseded epochs. */
-  Map<TaskId, TaskStatus> mergeStatuses(Collection<NodeReport> reports) {
+  public Map<TaskId, TaskStatus> mergeStatuses(Collection<NodeReport> reports) {
     Map<TaskId, TaskStatus> statuses = new TreeMap<>();
     reports.stream()
         .flatMap(report -> report.tasks().stream())

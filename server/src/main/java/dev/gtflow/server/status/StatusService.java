@@ -29,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -159,7 +160,12 @@ public final class StatusService {
     List<JobSummary> jobs = new ArrayList<>();
     for (JobInfo job : cluster.getJobs()) {
       JobSummarizer summarizer = new JobSummarizer(cluster, job, taskStatuses);
-      JobSummary summary = summarizer.summarizeJob();
+      JobSummary summary =
+          summarizer.summarizeJob(
+              reports.values().stream()
+                  .map(report -> report.partitionings().get(job.id()))
+                  .filter(Objects::nonNull)
+                  .toList());
       jobs.add(summary);
       summarizer.findLagWarning(summary).ifPresent(warnings::add);
       warnings.addAll(summarizer.listHotKeyWarnings(summary));

@@ -387,7 +387,12 @@ class EarlierReleaseJobTest {
     JobDefinition deployed = JobDefinitions.decodeDefinition(job);
     PlanOptions options =
         new PlanOptions(
-            3, partitionCounts, false, deployed.computeNextGroupId(), /* checksRecords= */ false);
+            3,
+            partitionCounts,
+            false,
+            deployed.computeNextGroupId(),
+            /* checksRecords= */ false,
+            /* isAutomatic= */ false);
     JobDefinition definition =
         new JobDefinition(
             deployed.formatVersion(),

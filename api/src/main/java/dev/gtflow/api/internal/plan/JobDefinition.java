@@ -159,6 +159,25 @@ public record JobDefinition(
         newLatencyMillis);
   }
 
+  /** Returns the definition in which the runtime splits and merges the present ranges by load. */
+  public JobDefinition withAutomaticPartitions() {
+    return new JobDefinition(
+        formatVersion,
+        deploymentId,
+        new ExecutionPlan(plan.graph(), plan.options().withAutomatic(true), plan.chains()),
+        parameters,
+        retentionMillis,
+        artifact,
+        retiredPlans,
+        reconfiguration,
+        origins,
+        migrations,
+        sinkClock,
+        regroupingId,
+        firstProducerGroupId,
+        latencyMillis);
+  }
+
   /** Returns the definition of a job that is restored from a backup of this one. */
   public JobDefinition addOrigin(long clusterId, long jobId, String backupId) {
     List<JobOrigin> extended = new ArrayList<>(origins);

@@ -14,13 +14,16 @@ import java.util.TreeMap;
  * @param checksRecords whether fused channels refuse records that cannot be encoded, and merging
  *     ones carry each record's origin. It is false for a job that version 0.1.0 deployed, whose
  *     code and stored records predate these checks
+ * @param isAutomatic whether the runtime splits and merges ranges by load. The counts are then
+ *     those with which new task groups start
  */
 public record PlanOptions(
     int defaultPartitionCount,
     Map<String, Integer> stagePartitionCounts,
     boolean fusion,
     int firstGroupId,
-    @Since(2) boolean checksRecords) {
+    @Since(2) boolean checksRecords,
+    @Since(4) boolean isAutomatic) {
   public static final int MAX_PARTITION_COUNT = 4096;
 
   public PlanOptions {
@@ -35,7 +38,17 @@ public record PlanOptions(
       Map<String, Integer> stagePartitionCounts,
       boolean fusion,
       int firstGroupId) {
-    this(defaultPartitionCount, stagePartitionCounts, fusion, firstGroupId, true);
+    this(defaultPartitionCount, stagePartitionCounts, fusion, firstGroupId, true, false);
+  }
+
+  public PlanOptions withAutomatic(boolean automatic) {
+    return new PlanOptions(
+        defaultPartitionCount,
+        stagePartitionCounts,
+        fusion,
+        firstGroupId,
+        checksRecords,
+        automatic);
   }
 
   /** Returns options with one partition count for all stages and group ids from 0. */

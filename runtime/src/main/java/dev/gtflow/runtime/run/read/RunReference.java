@@ -10,6 +10,19 @@ public record RunReference(Run run, HashRange range) {
     return range.containsRange(run.getDescriptor().hashes());
   }
 
+  /**
+   * Returns the share of the run's hashes that are in the range, and so about that of its bytes.
+   */
+  public double computeShare() {
+    HashRange hashes = run.getDescriptor().hashes();
+    return range
+        .intersect(hashes)
+        .map(
+            common ->
+                (double) (common.end() - common.start()) / (double) (hashes.end() - hashes.start()))
+        .orElse(0.0);
+  }
+
   /** Returns what remains without the hashes of {@code removed}: up to two references. */
   public List<RunReference> subtractRange(HashRange removed) {
     if (!range.overlaps(removed)) {

@@ -1,0 +1,42 @@
+package dev.gtflow.server.scaling;
+
+import dev.gtflow.protocol.range.HashRange;
+import dev.gtflow.protocol.range.RangeMap;
+import java.util.List;
+
+/**
+ * One measurement of all ranges of a task group.
+ *
+ * @param ranges in hash order
+ * @param initialPartitionCount the equal ranges with which the group was created
+ * @param minRangeCount below which the group cannot be merged
+ * @param sealedRangeCount the replaced ranges whose logs still exist
+ */
+public record GroupLoad(
+    long timeMillis,
+    List<RangeLoad> ranges,
+    int initialPartitionCount,
+    int minRangeCount,
+    int sealedRangeCount,
+    ClusterLoad cluster) {
+  /** A range may exceed a node's even share of the group's load by this factor. */
+  private static final double MAX_SHARE_FACTOR = 1.25;
+
+  /** Returns the load from which a range is busy. It falls when nodes are added. */
+  int computeSplitPermille(ScalingLimits limits) {
+    double sharePermille =
+        ranges.stream().mapToDouble(RangeLoad::busyPermille).sum()
+            / Math.max(1, cluster.getNodeCount());
+    return (int)
+        Math.max(
+            limits.minSplitPermille(),
+            Math.min(limits.maxSplitPermille(), MAX_SHARE_FACTOR * sharePermille));
+  }
+
+  /** Returns whether {@code entry} starts where one of the initial ranges did. */
+  boolean startsAtInitialBoundary(RangeMap.Entry entry) {
+    long start = entry.range().start();
+    int partition = (int) (start * initialPartitionCount / HashRange.HASH_COUNT);
+    return HashRange.createEqual(partition, initialPartitionCount).start() == start;
+  }
+}

@@ -1,0 +1,42 @@
+package dev.gtflow.server.scaling;
+
+import java.time.Duration;
+
+/**
+ * The thresholds of {@link RangePolicy}. Loads are in thousandths of a thread's time.
+ *
+ * @param sampleInterval the time between two measurements
+ * @param warmUp after a task's start, in which it compiles code and catches up
+ * @param splitDelay for which a range must be busy
+ * @param mergeDelay for which two neighbors must be idle, unless merges had to be undone
+ * @param minSplitPermille from this load, a range with more than a node's share is busy
+ * @param maxSplitPermille from this load, any range is busy
+ * @param maxRangeBytes a range with more stored state is large
+ */
+public record ScalingLimits(
+    Duration sampleInterval,
+    Duration warmUp,
+    Duration splitDelay,
+    Duration mergeDelay,
+    int minSplitPermille,
+    int maxSplitPermille,
+    long maxRangeBytes) {
+  public static final ScalingLimits DEFAULT =
+      new ScalingLimits(
+          Duration.ofSeconds(2),
+          Duration.ofSeconds(6),
+          Duration.ofSeconds(6),
+          Duration.ofMinutes(5),
+          200,
+          600,
+          32L << 30);
+
+  /** Returns the load up to which two ranges are idle. It must double to split their child. */
+  int getMergePermille() {
+    return minSplitPermille / 2;
+  }
+
+  long getMaxMergedBytes() {
+    return maxRangeBytes / 4;
+  }
+}
