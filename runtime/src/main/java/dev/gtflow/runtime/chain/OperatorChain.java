@@ -229,14 +229,8 @@ public final class OperatorChain {
     return invocation.processedRecordCount;
   }
 
-  /** Returns the most frequent keys with their shares. Any thread may call this. */
-  public List<String> describeHotKeys() {
-    return invocation.keySampler.describeHotKeys();
-  }
-
-  /** Returns routing hashes at equal steps of the recent load. Any thread may call this. */
-  public List<Long> listHashQuantiles() {
-    return invocation.hashSampler.listQuantiles();
+  public KeyStatistics getKeyStatistics() {
+    return new KeyStatistics(invocation.keySampler, invocation.hashSampler);
   }
 
   /** Returns the counts that the stages report. Any thread may call this. */

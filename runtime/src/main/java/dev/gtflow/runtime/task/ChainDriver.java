@@ -154,8 +154,8 @@ public final class ChainDriver implements TaskComponent {
         chain::getRecordCounts,
         this::describeStates,
         chain::getEventTimeProgress,
-        chain::describeHotKeys);
-    monitor.setHashQuantiles(chain::listHashQuantiles);
+        chain.getKeyStatistics()::describeHotKeys);
+    monitor.setHashQuantiles(chain.getKeyStatistics()::listHashQuantiles);
   }
 
   /** Describes the stages that declare keyed state. Any thread may call this. */

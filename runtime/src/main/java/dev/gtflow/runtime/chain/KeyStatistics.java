@@ -1,0 +1,24 @@
+package dev.gtflow.runtime.chain;
+
+import java.util.List;
+
+/** How a task's recent load is spread over its keys. Any thread may read it. */
+public final class KeyStatistics {
+  private final KeySampler keySampler;
+  private final HashSampler hashSampler;
+
+  KeyStatistics(KeySampler keySampler, HashSampler hashSampler) {
+    this.keySampler = keySampler;
+    this.hashSampler = hashSampler;
+  }
+
+  /** Returns the most frequent keys with their shares. */
+  public List<String> describeHotKeys() {
+    return keySampler.describeHotKeys();
+  }
+
+  /** Returns ascending routing hashes at equal steps of the load. */
+  public List<Long> listHashQuantiles() {
+    return hashSampler.listQuantiles();
+  }
+}
