@@ -22,6 +22,14 @@ public interface DiskFile extends Closeable {
     return content;
   }
 
+  /**
+   * Like {@link #readBytes}, but bypasses the page cache and its read-ahead where the file system
+   * allows it. Several threads may call it.
+   */
+  default Bytes readUncached(long position, int length) throws IOException {
+    return readBytes(position, length);
+  }
+
   /** Writes all of {@code source}. After an exception, such as a full disk, part may be written. */
   void write(long position, ByteBuffer source) throws IOException;
 

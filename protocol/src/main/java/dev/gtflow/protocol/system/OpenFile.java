@@ -2,6 +2,7 @@ package dev.gtflow.protocol.system;
 
 import com.sun.nio.file.ExtendedOpenOption;
 import dev.gtflow.protocol.env.DiskFile;
+import dev.gtflow.protocol.wire.Bytes;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -17,9 +18,16 @@ class OpenFile implements DiskFile {
   // The JDK copies a heap buffer through a cached direct buffer of the same size.
   private static final int MAX_HEAP_TRANSFER_BYTES = 512 << 10;
 
+  private static final int UNCACHED_READ_BYTES = (128 << 10) + PAGE_BYTES;
+  private static final ThreadLocal<ByteBuffer> UNCACHED_BUFFER =
+      ThreadLocal.withInitial(
+          () ->
+              ByteBuffer.allocateDirect(UNCACHED_READ_BYTES + PAGE_BYTES).alignedSlice(PAGE_BYTES));
+
   private final Path path;
   private final FileChannel channel;
   private @Nullable FileChannel uncachedChannel;
+  private volatile @Nullable FileChannel uncachedReadChannel;
 
   OpenFile(Path path, FileChannel channel) {
     this.path = path;
@@ -41,6 +49,34 @@ class OpenFile implements DiskFile {
       }
       target.position(target.position() + byteCount);
     }
+  }
+
+  @Override
+  public Bytes readUncached(long position, int length) throws IOException {
+    FileChannel source = openUncachedReadChannel();
+    byte[] content = new byte[length];
+    ByteBuffer buffer = UNCACHED_BUFFER.get();
+    for (int offset = 0; offset < length; ) {
+      int skipped = (int) ((position + offset) % PAGE_BYTES);
+      int byteCount = Math.min(length - offset, UNCACHED_READ_BYTES - skipped);
+      buffer.clear().limit((skipped + byteCount + PAGE_BYTES - 1) / PAGE_BYTES * PAGE_BYTES);
+      byteCount = Math.min(byteCount, source.read(buffer, position + offset - skipped) - skipped);
+      if (byteCount <= 0) {
+        throw new EOFException(path + " ends before position " + (position + length));
+      }
+      buffer.get(skipped, content, offset, byteCount);
+      offset += byteCount;
+    }
+    return Bytes.wrap(content);
+  }
+
+  private synchronized FileChannel openUncachedReadChannel() {
+    FileChannel opened = uncachedReadChannel;
+    if (opened == null) {
+      opened = tryOpenUncached(path, StandardOpenOption.READ).orElse(channel);
+      uncachedReadChannel = opened;
+    }
+    return opened;
   }
 
   @Override
@@ -74,7 +110,9 @@ class OpenFile implements DiskFile {
 
   @Override
   public void close() throws IOException {
-    try (channel) {
+    FileChannel readChannel = uncachedReadChannel;
+    try (channel;
+        readChannel) {
       if (uncachedChannel != null) {
         uncachedChannel.close();
       }

@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -181,6 +182,24 @@ class FileDiskTest {
           }
         }
       }
+    }
+  }
+
+  @Test
+  void anUncachedReadTakesAnyRange() throws IOException {
+    Random random = new Random(1);
+    byte[] content = new byte[500_001];
+    random.nextBytes(content);
+    try (FileDisk disk = new FileDisk(root);
+        DiskFile file = disk.open("file")) {
+      file.write(0, ByteBuffer.wrap(content));
+      for (int step = 0; step < 50; step++) {
+        int start = random.nextInt(content.length);
+        int end = step % 5 == 0 ? content.length : random.nextInt(start, content.length);
+        assertThat(file.readUncached(start, end - start).toArray())
+            .isEqualTo(Arrays.copyOfRange(content, start, end));
+      }
+      assertThatThrownBy(() -> file.readUncached(500_000, 2)).isInstanceOf(EOFException.class);
     }
   }
 

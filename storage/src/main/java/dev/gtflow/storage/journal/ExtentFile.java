@@ -39,6 +39,7 @@ final class ExtentFile implements Closeable {
   private final int segmentChecksum;
   private final Bytes table = Bytes.wrap(new byte[TABLE_BYTES]);
   private long size;
+  private boolean bypassesCache;
 
   /** Takes ownership of {@code file}. The slots are empty until {@link #loadTable} is called. */
   ExtentFile(DiskFile file, SegmentId segment) {
@@ -55,6 +56,15 @@ final class ExtentFile implements Closeable {
   void loadTable() throws IOException {
     size = file.getSize();
     file.read(0, table.slice(0, (int) Math.min(size, TABLE_BYTES)).asByteBuffer());
+  }
+
+  /** Like {@link #loadTable}. It and all later reads of ranges bypass the page cache. */
+  void loadTableUncached() throws IOException {
+    bypassesCache = true;
+    size = file.getSize();
+    table
+        .asByteBuffer()
+        .put(file.readUncached(0, (int) Math.min(size, TABLE_BYTES)).asByteBuffer());
   }
 
   /** Returns the entry's slot, or null if it is empty or corrupt, or its data was truncated. */
@@ -105,7 +115,11 @@ final class ExtentFile implements Closeable {
       return Optional.empty();
     }
     int length = Math.min(range.length(), slot.length() - range.offset());
-    Bytes data = length <= 0 ? Bytes.EMPTY : file.readBytes(slot.offset() + range.offset(), length);
+    long position = slot.offset() + range.offset();
+    Bytes data = Bytes.EMPTY;
+    if (length > 0) {
+      data = bypassesCache ? file.readUncached(position, length) : file.readBytes(position, length);
+    }
     return Optional.of(new Shard(slot.shardIndex(), slot.entryLength(), data));
   }
 

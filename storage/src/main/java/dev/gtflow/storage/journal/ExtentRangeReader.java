@@ -145,7 +145,11 @@ public final class ExtentRangeReader {
 
   private Shard readRange(ShardRange range) {
     try {
-      Shard shard = extents.readRange(range).orElse(MISSING_SHARD);
+      // The kernel would read megabytes ahead for each input of a merge, and evict them unused.
+      Shard shard =
+          extents
+              .readRange(range, /* isCached= */ range.length() <= MAX_PAGE_BYTES)
+              .orElse(MISSING_SHARD);
       readCounter.increment();
       byteCounter.add(shard.data().length());
       return shard;

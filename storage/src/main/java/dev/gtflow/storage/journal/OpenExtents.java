@@ -27,7 +27,7 @@ final class OpenExtents {
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_FILE_COUNT = 1024;
 
-  private record Key(SegmentId segment, long firstIndex) {}
+  private record Key(SegmentId segment, long firstIndex, boolean isCached) {}
 
   private final Environment environment;
   private final Map<Key, ExtentFile> files = new ConcurrentHashMap<>();
@@ -43,8 +43,8 @@ final class OpenExtents {
   }
 
   /** Returns empty if the shard is not stored. */
-  Optional<Shard> readRange(ShardRange range) throws IOException {
-    Key key = new Key(range.segment(), ExtentFile.getRange(range.index()).start());
+  Optional<Shard> readRange(ShardRange range, boolean isCached) throws IOException {
+    Key key = new Key(range.segment(), ExtentFile.getRange(range.index()).start(), isCached);
     ExtentFile cached = files.get(key);
     Optional<Shard> shard = Optional.empty();
     try {
@@ -62,7 +62,11 @@ final class OpenExtents {
             .openExtent(range.segment(), range.index());
     boolean isRetained = false;
     try {
-      extent.loadTable();
+      if (isCached) {
+        extent.loadTable();
+      } else {
+        extent.loadTableUncached();
+      }
       shard = extent.readRange(range);
       isRetained = shard.isPresent() && tryRetain(key, extent);
       return shard;
