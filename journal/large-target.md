@@ -37,6 +37,7 @@ All are single runs on the shared cores, so counts are exact, and times are good
 | Heads stay while a flush of entries is pending, and the clock's hand jumps (together) | 530,000 misses in 60 million events; 700,000 events/s on three tasks | None; 1.5 million |
 | Filters of maps' subkeys, and removals without a read | A page of every run for each `get` and `remove` | Under 1.7 pages for a `get` among five runs, indexes included; none for a `remove` |
 | Copies that no task reads bypass the page cache | Allocating cache pages took 4 to 18% of the CPU time with values of 1,000 bytes; 94 µs a record | 77 µs, together with other changes |
+| Merges read without the page cache, whose read-ahead was 8 MiB | 176 bytes read from the device for each event | 117. That run had no backlog, and a kill stalled it for 1.4 s |
 | A child sweeps its parent's base in the order of the log | A simulated split of 30 MB needed 28 MB more disk | 25 MB |
 | The task reads a local page itself | Three wake-ups for each page | None. Not timed by itself |
 | Ten runs in a merge instead of six; sweeps from 40% instead of 30%; a longer tail | 53 bytes of runs for each event of a whole run | Not measured by itself |
