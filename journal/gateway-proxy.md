@@ -43,3 +43,19 @@ random server while the client has no connection.
 60,000 TLS gateways sent the peak load to nine 8-core virtual machines, whose network is tunnelled. Output was exact through a kill, but the `billing` p99
 of the twelve load processes was 3.5 to 6.9 s, and seconds before the kill too. The servers had 2,215 to 12,640 sockets, and the main loops of the four with most
 were 76 to 89% busy while their other cores were idle. Client sockets need threads of their own, and producers a more even choice of proxy.
+
+## 48 partitions
+
+    gtflow bench --set tls=true --partitions 48 --gateways 16 --producers 625 --separate-clients --warmup 80 --duration 22
+
+The aim was a p99 of 1 s on 2 cores. A gateway's six trucks lie in about six partitions, so each frame holds six batches. Three servers and the generator shared 32 cores of an AMD EPYC virtual machine. The generator had a heap of 60 GiB; with 10 it printed no progress.
+
+| One exact run | Cores | Tasks, ns an event | Main loops | I/O loops | `billing` p50; p99 |
+|---|---|---|---|---|---|
+| A linger of 500 ms above 2,560 clients of a server | 3.0 | 693 | 531 | 608 | 0.47; 1.2 s |
+
+The load is now held, from about the tenth second. The longer linger's own effect was not measured. Queued batches are linked instead of hashed, which had taken 136 of the tasks' 1,200 ns in a profile.
+After that run, such producers were spread over both ticks, and [sockets stay on the main loop](io-loops.md) for longer.
+
+**What stands in the way:** in a profile of 2,000 gateways, a frame cost the main loop 57 µs with cold caches: 17 for writes, 9 in TLS's reads, 8 in `recv` and `epoll_wait`. Each task also keeps and answers each producer separately.
+Next: one status for all of a producer's partitions on a server, and fewer answers.
