@@ -17,5 +17,6 @@ The price is that a match waits until its left record's whole interval is comple
 each sink the delays of all joins up to its step, which is more than a sink that no join feeds needs.
 
 **Speed.** `bench/event-time D interval` makes each record a key of its own, which is the worst case. One run at 50,000 records/s, on cores that were shared with other tests,
-took 35 µs of CPU for each record, and closed a period of 250,000 keys after 19 s. The as-of join, on 1,000 keys, took 5 µs there. That gap has not been profiled, and the
+took 35 µs of CPU for each record, and closed a period of 250,000 keys after 19 s. The as-of join, on 1,000 keys, took 5 µs there. A later run on busy cores took 28 µs, of which the JIT compiler had nearly half. The tasks' profile is flat: 23% flushes, 11% sections,
+33% timers and their callbacks, and 20% input. Each record inserts, logs, flushes and deletes a key. The
 join has not been timed with few keys.

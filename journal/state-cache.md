@@ -99,6 +99,22 @@ It missed a migration that omits its tail for 110 s, so `InPlaceMigrationTest` c
 The copies of changed rows doubled a small table without being counted, and neither were the arrays that deleted keys leave. Both now count. In the runs with 96 fields above, full collections
 on the busier server fell from 43 to 12, together with the migration in place.
 
+## Three million trucks
+
+With a million keys in a task, the whole first updates after a flush exceeded the 64 MiB that start the next one. Most updates were therefore whole, and the flush wrote each head again. A rewritten head now counts
+fourfold toward the tail's size. Three smaller changes came from a profile: a bit set answers whether a key has a timer (4.6% of the task), the section buffer is kept (3.7%), and the rows' copies reuse one buffer.
+
+    gtflow bench --trucks 3000000 --window-ms 500000 --gateways 6 --set jvm.options=-Xmx4g --warmup 42 --duration 28
+
+| Three alternating exact runs, 32-core AMD EPYC | ns an event, with the JIT compiler | Disk bytes an event | p99 of acknowledgments |
+|---|---|---|---|
+| `95f475eb` | 1,517, 1,547, 1,580 | 114, 151, 143 | 13.0 s (the host withheld CPU time), 1.7 s, 1.8 s |
+| `5ea00852`, with all four changes | 1,322, 1,307, 1,348 | 106, 100, 121 | 1.4 s each |
+
+That **misses** the target of 600 ns. The first change alone took one node with a million keys from 136 to 68 disk bytes an event, in one run each; the others were not timed apart. Its price is a tail of up to twice
+the heads, and the failover with that was not measured. After the first change, a task spent 15% in flushes, 38% in sections and 16% selecting and copying rows: each reads rows that have left the processor's cache.
+Encoding a batch's deltas while its rows are still there, and first updates that refer to the stored head, would remove most of that.
+
 ## What remains, in order
 
 1. A flush runs on the task's thread, and sorts all dirty keys at once: about 0.8 s for a million keys.
