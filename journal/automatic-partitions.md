@@ -11,8 +11,8 @@
 | The leader polls the nodes' status reports every 2 s, and stores nothing | Samples in the load reports; decisions in the metadata | A cluster without such a job pays nothing, and large clusters already relay those reports. A new leader only waits longer; it does forget the backoff |
 | Load is the time that a task's thread works | Records or bytes a second | One thread is the limit that a split removes, whatever the job's code costs. But waiting for a core counts too, hence the rule on saturation |
 | Hashes are sampled every 4 ms, and reported as 32 quantiles | The sample of hot keys, which takes one key in 32 batches | Slow job code has a few batches a second, and would need minutes for a median |
-| A range is busy above 1.25 times a node's share, within 20% to 60% | A count that is a multiple of the nodes | A light job would be split for each added node, and each change leaves a log |
-| Ranges are idle up to 10% together, a constant | Half of the split threshold | That threshold follows the other ranges' load, which could then merge and split a steady range in turn |
+| A range is busy above 1.25 times a node's share, within 10% to 60% | A count that is a multiple of the nodes | A light job would be split for each added node, and each change leaves a log |
+| Ranges are idle up to 5% together, a constant | Half of the split threshold | That threshold follows the other ranges' load, which could then merge and split a steady range in turn |
 | A merge that is undone prolongs the next wait fourfold | Only a gap between the thresholds | The gap does nothing against a periodic load: a burst every 7 minutes would cost 600 changes in 12 hours |
 | The mode is a flag of the plan | A setting for each stage | It commits and reverts with a repartitioning. Stages with fixed counts beside automatic ones would need `Repartitioner` to skip groups |
 
@@ -25,7 +25,7 @@
 
 1. The history check, and then the default.
 2. Placement evens the counts of tasks, not their loads. From 3 to 4 nodes, six equal ranges leave the busiest node as busy as before, and the idle neighbors of an isolated key count as much as it does.
-3. Placement by measured capacity, which a node keeps after the load leaves.
+3. A node's capacity is measured only after 15 s of saturation, and a new leader forgets it. It should start from the container's CPU limit.
 4. A migration should start from the present number of ranges.
 5. A split that is proposed just as a repartitioning to the present count ends can leave that fixed job with unequal ranges. The step needs the job's version as a precondition.
 6. The mode for single stages.

@@ -433,6 +433,17 @@ class LoadTest {
 
     assertThat(90 / 7.5 / maxWork).as("share of the summed capacity").isGreaterThan(0.85);
     assertThat(mixed.listEpochs(mixedJob)).isEqualTo(epochs);
+
+    saturatedIds.clear();
+    mixed.nodes.forEach(
+        node -> node.getProcess().setCpuPercent(mixed.nodes.indexOf(node) < 3 ? 2 : 3));
+    mixed.simulator.runFor(Duration.ofMinutes(12));
+    assertThat(mixed.listEpochs(mixedJob)).as("epochs after the load has left").isEqualTo(epochs);
+
+    mixed.nodes.forEach(
+        node -> node.getProcess().setCpuPercent(mixed.nodes.indexOf(node) < 3 ? 25 : 50));
+    mixed.simulator.runFor(Duration.ofMinutes(1));
+    assertThat(mixed.nodes.get(0).getView().getLocalAssignments()).hasSize(10);
   }
 
   private static TestCluster slowDownFullNode() {

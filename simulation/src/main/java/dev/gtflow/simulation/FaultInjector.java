@@ -141,7 +141,9 @@ final class FaultInjector {
         administrator.enableAutomaticPartitions();
         // Starts the clients and checks of range changes. Slow stages make the policy split.
         workload.changeRangesFor(Duration.ZERO);
-        slowDownStages(schedule.drawDuration().plusSeconds(3));
+        slowDownStages(schedule.drawDuration().plusSeconds(5));
+        // The next fault then meets the first splits.
+        workload.runFor(Duration.ofSeconds(2));
       }
       case DEPLOY_AND_DELETE -> administrator.deployAndDeleteJob();
       case DRAIN_AND_RESTART ->

@@ -71,7 +71,7 @@ final class FleetGenerator implements LineStream {
 
   private Source formatRandomLine(long nowNanos) {
     boolean isHot = random.nextDouble() < options.hotEventFraction;
-    SimulatedTruck truck = trucks[random.nextInt(isHot ? hotTruckCount : trucks.length)];
+    SimulatedTruck truck = trucks[isHot ? drawHotIndex(nowNanos) : random.nextInt(trucks.length)];
     int draw = random.nextInt(MILLION) - options.badLinesPerMillion;
     if (draw < 0) {
       return InvalidLines.completeLine(truck.startLine(line), random);
@@ -84,6 +84,11 @@ final class FleetGenerator implements LineStream {
       formatEvent(truck, nowNanos, 1, truck.getPlanId());
     }
     return Source.TELEMETRY;
+  }
+
+  private int drawHotIndex(long nowNanos) {
+    long period = options.hotPeriodMillis == 0 ? 0 : nowNanos / MILLION / options.hotPeriodMillis;
+    return (int) ((period * hotTruckCount + random.nextInt(hotTruckCount)) % trucks.length);
   }
 
   /** Formats the last event under the truck's present plan. */

@@ -55,6 +55,11 @@ public final class WorkloadOptions {
   @Option(names = "--hot-events", description = "Fraction of events reserved for hot trucks.")
   public double hotEventFraction = 0.2;
 
+  @Option(
+      names = "--hot-period-ms",
+      description = "Time after which other trucks are hot; 0 is never.")
+  public long hotPeriodMillis;
+
   @Option(names = "--customer-skew", description = "Zipf exponent of customers' plan counts.")
   public double customerSkew = 1;
 
@@ -100,6 +105,7 @@ public final class WorkloadOptions {
     if (inputDirectory == null) {
       checkRange("--trucks", truckCount, 1, 40_000_000);
       checkRange("--gateways", gatewayCount, 1, truckCount);
+      checkRange("--hot-period-ms", hotPeriodMillis, 0, Integer.MAX_VALUE);
       checkRange("--customers", customerCount, 1, 10_000_000);
       checkRange("--window-ms", windowMillis, 1, Integer.MAX_VALUE);
       checkRange("--padding", paddingBytes, 0, 1_048_000);

@@ -56,6 +56,19 @@ class WorkloadTest {
   }
 
   @Test
+  void movesHotSetAfterEachPeriod() throws IOException {
+    options.hotPeriodMillis = 500;
+    List<Line> lines = readLines(0);
+
+    assertThat(List.of("T000000", "T000001"))
+        .allSatisfy(
+            truck ->
+                assertThat(lines)
+                    .filteredOn(line -> line.getField(0).equals(truck))
+                    .hasSizeBetween(900, 1300));
+  }
+
+  @Test
   void dividesCollidingKeysAmongGateways() throws IOException {
     options.gatewayCount = 2;
     options.keyStyle = KeyStyle.COLLIDING;

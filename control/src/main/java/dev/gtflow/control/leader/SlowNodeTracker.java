@@ -173,7 +173,8 @@ final class SlowNodeTracker {
       health.addPenalty(nodeId, Tuning.SYMPTOM_FACTOR);
     }
     // It would still have headroom at a load that saturates the median node.
-    if (!isSaturated(100L * report.cpuPercent() / Math.max(1, medianPercent))) {
+    if (medianPercent >= Tuning.MIN_COMPARABLE_CPU_PERCENT
+        && !isSaturated(100L * report.cpuPercent() / Math.max(1, medianPercent))) {
       capacities.remove(nodeId);
     }
   }

@@ -34,6 +34,9 @@ final class Tuning {
   /** A machine is saturated from this utilization on. */
   static final int SATURATED_CPU_PERCENT = 75;
 
+  /** Below this median, the machines' utilizations show their duties and not their speeds. */
+  static final int MIN_COMPARABLE_CPU_PERCENT = 20;
+
   /** A task that works for more of the time causes its backlog itself. */
   static final int HEAVY_TASK_PERMILLE = 500;
 

@@ -27,7 +27,7 @@ public record ScalingLimits(
           Duration.ofSeconds(6),
           Duration.ofSeconds(6),
           Duration.ofMinutes(5),
-          200,
+          100,
           600,
           32L << 30);
 

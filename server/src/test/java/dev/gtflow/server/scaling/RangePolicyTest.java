@@ -42,13 +42,13 @@ class RangePolicyTest {
   @Test
   void splitsAtTheMedianOfTheLoad() {
     for (int key = 0; key < 8; key++) {
-      permilleByHash.put(getHash(key), 40.0);
+      permilleByHash.put(getHash(key), 20.0);
     }
     cluster = createCluster(2, 50);
     runFor(Duration.ofMinutes(1));
 
-    assertThat(descriptions).singleElement().asString().contains("median", "32%", "2 nodes");
-    assertThat(listLoads()).containsExactly(160, 160, 0, 0);
+    assertThat(descriptions).singleElement().asString().contains("median", "16%", "2 nodes");
+    assertThat(listLoads()).containsExactly(80, 80, 0, 0);
   }
 
   @Test
@@ -85,7 +85,7 @@ class RangePolicyTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 12_345_678})
   void isolatesAHotKeyAndMergesItWhenItIsCold(long hotHash) {
-    setEvenLoad(90);
+    setEvenLoad(45);
     permilleByHash.put(hotHash, 900.0);
     runFor(Duration.ofHours(1));
     assertThat(descriptions).singleElement().asString().contains("isolated");
@@ -157,7 +157,7 @@ class RangePolicyTest {
 
   /** The loads lie around each threshold. */
   @ParameterizedTest
-  @ValueSource(ints = {150, 300, 600, 1200, 1800, 3600})
+  @ValueSource(ints = {75, 150, 300, 600, 1200, 1800, 3600})
   void settlesUnderASteadyLoadWithNoise(int totalPermille) {
     cluster = createCluster(6, 50);
     noise = 0.3;
