@@ -43,6 +43,7 @@ final class SlowNodeTracker {
   private final OverloadTracker overload;
   private final RandomGenerator random;
   private final Map<String, Double> capacities = new HashMap<>();
+  private final Map<String, Long> headroomSinceNanos = new HashMap<>();
   private final Set<String> testedNodeIds = new HashSet<>();
   private final Map<String, String> pendingCauses = new TreeMap<>();
 
@@ -105,6 +106,7 @@ final class SlowNodeTracker {
         .keySet()
         .removeIf(
             nodeId -> draft.getNodeTable().findNode(nodeId).filter(NodeInfo::isRunning).isEmpty());
+    headroomSinceNanos.keySet().retainAll(capacities.keySet());
     for (String nodeId : draft.getHealthTable().getSlowNodes().keySet()) {
       if (testedNodeIds.add(nodeId)) {
         scheduleTest(nodeId, Tuning.REPORT_LIFETIME_NANOS);
@@ -173,9 +175,16 @@ final class SlowNodeTracker {
       health.addPenalty(nodeId, Tuning.SYMPTOM_FACTOR);
     }
     // It would still have headroom at a load that saturates the median node.
-    if (medianPercent >= Tuning.MIN_COMPARABLE_CPU_PERCENT
+    if (capacities.containsKey(nodeId)
+        && medianPercent >= Tuning.MIN_COMPARABLE_CPU_PERCENT
         && !isSaturated(100L * report.cpuPercent() / Math.max(1, medianPercent))) {
-      capacities.remove(nodeId);
+      // When the load leaves, the first report is compared with the others' earlier ones.
+      long sinceNanos = headroomSinceNanos.computeIfAbsent(nodeId, id -> loop.nowNanos());
+      if (loop.nowNanos() - sinceNanos >= Tuning.MIN_HEADROOM_NANOS) {
+        capacities.remove(nodeId);
+      }
+    } else {
+      headroomSinceNanos.remove(nodeId);
     }
   }
 

@@ -37,6 +37,9 @@ final class Tuning {
   /** Below this median, the machines' utilizations show their duties and not their speeds. */
   static final int MIN_COMPARABLE_CPU_PERCENT = 20;
 
+  /** A machine regains its full capacity after it has had headroom for this long. */
+  static final long MIN_HEADROOM_NANOS = SECONDS.toNanos(15);
+
   /** A task that works for more of the time causes its backlog itself. */
   static final int HEAVY_TASK_PERMILLE = 500;
 
