@@ -103,6 +103,19 @@ The 391 workers of [400 processes](../docs/many-processes.md) now pass through t
 **The steady state is worse, and the cause is not known.** The later commit also has the new keyed store and producer protocol, and its CPU time peaks every 15 s. With 18 workers on 3 servers, 9acb93c8 took 0.52 cores and this version 0.56, with equal `billing` latency; `overlay=direct` took 0.52, and changed the
 acknowledgments' p50 by nothing (209 ms), and `billing`'s by 7 ms. In the simulation of 9 servers and 391 workers, 83% of quorums take under 32 ms; a fixed pause of 3 ms, with workers' frames held for 15 ms, gave 78%, and was not kept.
 
+A model of a ninth of that cluster has 43 processes on four busy cores, 160,000 events/s and the same socket polling. `bench/thread-cpu` gave these nanoseconds for an event, from about second 40; one run each:
+
+| Revision | Cores | Main loops | Truck tasks | Compilers | `billing` p99 |
+|---|---|---|---|---|---|
+| 9acb93c8 | 0.91 | 2,560 | 1,770 | 490 | 400 ms |
+| dc32969d | 1.04 | 2,600 | 2,110 | 690 | 414 ms |
+| 9acb93c8, on a busier machine | 1.03 | 2,980 | 2,030 | 550 | 395 ms |
+| 10184d21, the same | 1.17 | 3,180 | 2,390 | 1,020 | 430 ms |
+| 10184d21 with `overlay=direct` | 1.06 | 2,780 | 2,130 | 1,030 | 391 ms |
+
+In both pairs, most of the loss is in the tasks and the compilers, and not in the main loops. `overlay=direct` took 9% less, but so did its tasks, which it does not change; so that is probably noise.
+The keyed store's flushes are the suspect for the peaks, since they run rarely and so are compiled late. That was not confirmed, and 400 processes have not run again.
+
 ## What remains
 
 [Multicasts and waves](waves.md) continue this work, and list what remains of it. They deleted `pairs` and `grid`, so the command above now accepts only `direct` and `cells`. Besides:
