@@ -111,8 +111,8 @@ fourfold toward the tail's size. Three smaller changes came from a profile: a bi
 | `95f475eb` | 1,517, 1,547, 1,580 | 114, 151, 143 | 13.0 s (the host withheld CPU time), 1.7 s, 1.8 s |
 | `5ea00852`, with all four changes | 1,322, 1,307, 1,348 | 106, 100, 121 | 1.4 s each |
 
-That **misses** the target of 600 ns. The first change alone took one node with a million keys from 136 to 68 disk bytes an event, in one run each; the others were not timed apart. Its price is a tail of up to twice
-the heads, and the failover with that was not measured. After the first change, a task spent 15% in flushes, 38% in sections and 16% selecting and copying rows: each reads rows that have left the processor's cache.
+That **misses** the target of 600 ns. The first change alone took one node with a million keys from 136 to 68 disk bytes an event, in one run each; the others were not timed apart. It allows a tail of up to twice
+the heads. With a million keys in one task and three servers on three busy cores, three kills stalled it for 4.0 to 5.2 s before and 3.9 to 4.4 s after, so no price showed. Both miss the target of 3 s. After the first change, a task spent 15% in flushes, 38% in sections and 16% selecting and copying rows: each reads rows that have left the processor's cache.
 Encoding a batch's deltas while its rows are still there, and first updates that refer to the stored head, would remove most of that.
 
 ## What remains, in order
