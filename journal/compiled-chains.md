@@ -46,16 +46,46 @@ Such lines still take the split, and only about 1% of them try a layout first.
 
 ## The compilers
 
-COMPILERS
+In a compilation log of three servers, the chain, the parser, codecs and the job took about a sixth of C2's time, and the keyed store a ninth. Most of it went into units of 20 to 44 KB for tasks, logs and messages, which inline the same callees many times.
+Each row is one run of three servers on three busy cores, at 300,000 events/s, with early compilation. The chain's ratios are from `ChainBenchmark`.
+
+| Options | C2's CPU seconds in about a minute of load | Fleet chain | Plain fleet chain |
+|---|---|---|---|
+| Default | 45 | 1 | 1 |
+| `dontinline` for 25 patterns, such as `handle*`, `send*`, `HashMap::putVal` and the parser's loops | 39 | | |
+| `InlineSmallCode=1000` | 36 | 1.00 | |
+| Both | | 1.06, 1.02 | 1.02, 1.02 |
+| `InlineSmallCode=1000` and `FreqInlineSize=100` | 25 | 1.05 | 1.09 |
+
+None was adopted. The compilers' cost ends after some minutes and a slower chain's does not, and none was timed at the peak load or on 400 servers. `InlineSmallCode=1000` is the one to try on all nodes, and the last row on nodes with one core.
 
 ## Result
 
-RESULT
+Three JVMs of each version took turns: the code before these changes, and `372d5e62` without the other commits since. Times are ns for each record that the job reads, without the checkpoint; ratios include it.
+
+| Job | Before | After | Ratio in each JVM |
+|---|---|---|---|
+| Fleet | 193 | 191 | 0.98, 0.99, 1.00 |
+| Plain fleet | 385 | 340 | 0.87, 0.89, 0.89 |
+| Balance | 221 | 198 | 0.89, 0.90, 0.91 |
+| Product counts | 401 | 350 | 0.88, 0.89, 0.90 |
+| Q1, currency conversion | 580 | 357 | 0.61, 0.62, 0.62 |
+| Q2, selection | 392 | 256 | 0.64, 0.66, 0.66 |
+| Q3, sellers by state | 1,392 | 1,071 | 0.79, 0.80, 0.80 |
+| Q5, hot items | 2,003 | 1,686 | 0.85, 0.85, 0.86 |
+| Q8, new users | 4,107 | 3,231 | 0.82, 0.83, 0.83 |
+| Q11, sessions | 2,301 | 1,830 | 0.77, 0.80, 0.80 |
+| Q19, top ten | 1,027 | 812 | 0.78, 0.79, 0.79 |
+| Q20, bids with their auction | 2,950 | 2,484 | 0.84, 0.84, 0.85 |
+
+**The fleet job gained nothing, and the plain one's chain still takes 1.8 times as much** instead of 2.0. Neither was timed in a cluster. The Nexmark queries chose the changes, so only the balance and product counts check them
+independently. Under G1 the plain fleet job gave 0.87 and 0.90. Without the opened package, the changes to strings gave 0.91 in Q1 and 1.04 in the balance, in one run each.
 
 ## What remains, in order
 
-1. Event-time jobs cost 2 to 4 µs a record, mostly in cache misses. A mark fires each key's timer alone, with no prefetching of its lists.
-2. A hopping window updates one accumulator for each overlap. Slices would need a merge function in `WindowAggregate`.
-3. Every field of a record is decoded and shuffled, even if no later stage reads it.
-4. The plain fleet job converts about 30 words between records and its row for each event, and finds two strings in a cache. Only the job's use of `RowState` removes that.
-5. A stage with dead letters encodes and hashes each key twice, which is 7% of the moving sum.
+1. Time `InlineSmallCode=1000` at the peak load and on 400 servers.
+2. Event-time jobs cost 1 to 3 µs a record, much of it in cache misses. A mark fires each key's timer alone, with no prefetching of its lists.
+3. A hopping window updates one accumulator for each overlap. Slices would need a merge function in `WindowAggregate`.
+4. Every field of a record is decoded and shuffled, even if no later stage reads it.
+5. The plain fleet job converts about 30 words between records and its row for each event, and finds two strings in a cache. Only the job's use of `RowState` removes that.
+6. A stage with dead letters encodes and hashes each key twice, which is 7% of the moving sum.

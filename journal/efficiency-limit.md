@@ -39,7 +39,7 @@ The present figures are from the runs against Flink; a profile divides the truck
 | All | 340 | 232 | 228, or 160 with the hand-written loop |
 
 With typed records, the aim thus needs messages and wake-ups to cost nothing. Only a compiler that merges a job's stages and removes its records
-would leave room, and none was tried.
+seemed to leave room, but [its prototype gained nothing](compiled-chains.md).
 
 | Variant | Where its additional time goes |
 |---|---|

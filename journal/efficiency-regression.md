@@ -64,7 +64,7 @@ So it is **no faster than `9acb93c8` beyond the noise, and 9% below `72fef351`**
 | `SlotSet.contains` without a branch on the array's length (eight runs each) | 209, against 210. In the runs above its clusters gave 2.12, 1.98 and 2.32 million |
 
 **Wrong guesses.** Confirming ownership for each read was the first suspect, but a cluster with live readers sends almost no such request. Profiles charge up to a tenth of the chain to `PlanJoin.activatePlan`, which
-rarely runs; instruction addresses showed no hot spot in the join, only type checks and dependent loads from the operator to its row. Only a chain that is compiled at deploy would remove those.
+rarely runs; instruction addresses showed no hot spot in the join, only type checks and dependent loads from the operator to its row. Removing those [gained nothing either](compiled-chains.md).
 
 **Compressing sink blocks on another thread** was not built. With `--window-ms 1`, zstd takes 22% of a truck task's thread and 35% of a ledger task's, so one task could become 1.3 to 1.5 times faster. But no CPU time would be
 saved, and more partitions already use more cores.
