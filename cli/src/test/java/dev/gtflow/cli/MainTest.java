@@ -24,6 +24,7 @@ class MainTest {
           statuss                                            | 2 | gtflow status
           deploy DIR/text                                    | 2 | --name
           deploy DIR/text --name a --partitions ledger=0     | 2 | N from 1 to 4096, not "ledger=0"
+          job repartition a --partitions auto --partitions 3 | 2 | auto applies to all stages
           deploy DIR/text --name a --latency 20              | 2 | is not a latency such as
           deploy DIR/text --name a --latency 61s             | 2 | must be from 1 to 60000 ms
           deploy DIR/text --name a --retention billing=30    | 2 | is not an age such as

@@ -18,7 +18,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -95,22 +94,6 @@ class AutoPartitionsTest {
 
     sendRounds(150);
     assertThat(countRanges()).isGreaterThan(2);
-  }
-
-  @Test
-  void measuresOnlyARangesShareOfTheRunsThatItInherits() {
-    job.setRecordCost(Duration.ZERO);
-    job.await(job.job.startRepartition(Optional.of(2), Map.of()));
-    producer.append(
-        IntStream.range(0, 20_000).mapToObj(key -> Bytes.encodeUtf8("k" + key)).toList());
-    job.await(producer.flush());
-    job.await(job.job.startRepartition(Optional.of(4), Map.of()));
-    long storedBytes = job.job.getSummary().keyedState().get(0).storedBytes();
-    assertThat(storedBytes).isPositive();
-
-    job.await(job.job.startRepartition(Optional.of(16), Map.of()));
-    assertThat(job.job.getSummary().keyedState().get(0).storedBytes())
-        .isBetween(storedBytes / 2, storedBytes * 3 / 2);
   }
 
   @Test

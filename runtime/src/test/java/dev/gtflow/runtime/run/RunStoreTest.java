@@ -69,6 +69,19 @@ class RunStoreTest {
   }
 
   @Test
+  void estimatesOnlyItsShareOfInheritedRuns() {
+    writeValues(IntStream.range(0, 20_000), RunWriter.NO_EXPIRY);
+    HashRange quarter = HashRange.createEqual(1, 4);
+    RunStore child = RunStore.create(owner.context, quarter);
+    child.inheritRuns(store.takeManifest().bytes(), quarter);
+
+    long parentBytes = store.estimateOwnColumnBytes(0);
+    assertThat(parentBytes).isPositive().isEqualTo(store.sumColumnBytes(0));
+    assertThat(child.sumColumnBytes(0)).isGreaterThan(parentBytes * 3 / 10);
+    assertThat(child.estimateOwnColumnBytes(0)).isBetween(parentBytes / 5, parentBytes * 3 / 10);
+  }
+
+  @Test
   void storesATimeAndAHashInElevenBytes() {
     appendEntries(0, 100_000);
 
