@@ -55,7 +55,6 @@ The aim was a p99 of 1 s on 2 cores. A gateway's six trucks lie in about six par
 | A linger of 500 ms above 2,560 clients of a server | 3.0 | 693 | 531 | 608 | 0.47; 1.2 s |
 
 The load is now held, from about the tenth second. The longer linger's own effect was not measured. Queued batches are linked instead of hashed, which had taken 136 of the tasks' 1,200 ns in a profile.
-After that run, such producers were spread over both ticks, and [sockets stay on the main loop](io-loops.md) for longer.
 
 **What stands in the way:** in a profile of 2,000 gateways, a frame cost the main loop 57 µs with cold caches: 17 for writes, 9 in TLS's reads, 8 in `recv` and `epoll_wait`. Each task also keeps and answers each producer separately.
-Next: one status for all of a producer's partitions on a server, and fewer answers.
+Next: measure [higher thresholds for I/O loops](io-loops.md), and spreading these producers over both ticks; then one status for all of a producer's partitions on a server, and fewer answers.

@@ -1,7 +1,6 @@
 package dev.gtflow.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
@@ -52,12 +51,8 @@ public final class Producer implements AutoCloseable {
   private final SourceTypeChecker typeChecker;
   private final KeyExtractor keyExtractor;
   private final @Nullable ThreadLocal<LineEncoder> lineEncoders;
-
-  /** Producers that send on every second tick use both, or their burst would outlast its lead. */
   private final long spreadMillis =
-      ThreadLocalRandom.current().nextInt(SPREAD_SLOT_COUNT) * SPREAD_SLOT_MILLIS
-          + ThreadLocalRandom.current().nextInt(2) * NANOSECONDS.toMillis(MIN_SPREAD_LINGER_NANOS);
-
+      ThreadLocalRandom.current().nextInt(SPREAD_SLOT_COUNT) * SPREAD_SLOT_MILLIS;
   private final boolean isWide;
   private final boolean hasOwnSequences;
   private final int handoverBytes;

@@ -19,23 +19,22 @@ import org.slf4j.LoggerFactory;
  * See journal/io-loops.md.
  */
 final class SocketBalancer {
-  /** Covers the bursts of producers that send on every second tick. */
-  static final long PERIOD_NANOS = MILLISECONDS.toNanos(500);
+  static final long PERIOD_NANOS = MILLISECONDS.toNanos(250);
 
-  static final int IDLE_PERIOD_COUNT = 10;
+  static final int IDLE_PERIOD_COUNT = 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(SocketBalancer.class);
 
   /** Shares of a core. One loop needs less than the sum of several, so returned sockets stay. */
-  private static final double MIN_BUSY_SHARE = 0.7;
+  private static final double MIN_BUSY_SHARE = 0.5;
 
-  private static final double MAX_IDLE_SHARE = 0.6;
+  private static final double MAX_IDLE_SHARE = 0.3;
 
   /**
    * About a seventh of a core. With less, a busy main loop has other work, such as the wake-ups of
    * a latency target, and I/O loops would only add to those.
    */
-  static final long MIN_WORK_BYTES_PER_PERIOD = 120 << 20;
+  static final long MIN_WORK_BYTES_PER_PERIOD = 60 << 20;
 
   /** Bounds the main loop's time for one period's moves. */
   private static final int MAX_MOVE_COUNT = 1024;

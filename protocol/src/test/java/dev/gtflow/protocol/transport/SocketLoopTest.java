@@ -187,7 +187,7 @@ class SocketLoopTest {
     assertThat(listSocketLoops()).allMatch(SocketLoop::isMainLoop);
 
     workBytesPerPeriod = SocketBalancer.MIN_WORK_BYTES_PER_PERIOD;
-    runPeriods(balancer, clients, 4, 0.65);
+    runPeriods(balancer, clients, 4, 0.4);
     assertThat(listSocketLoops()).allMatch(SocketLoop::isMainLoop);
 
     runPeriods(balancer, clients, 2, 0.9);
