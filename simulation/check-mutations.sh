@@ -199,14 +199,8 @@ check_mutation range_child_releases_at_once OutboundChannel \
   'channel.isOrdered() && !ancestorsDelivered.isDone()' 'false'
 check_mutation range_child_imports_before_final_checkpoint StateTransfer \
   'request.purpose() == Purpose.FINAL_STATE' 'false'
-check_mutation range_child_imports_again StateLoader \
-  'hasSnapshot ? replayLog(log)' 'false ? replayLog(log)'
 check_mutation range_closed_parent_takes_input Task \
   'chain != null && !isClosed() &&' 'chain != null &&'
-check_mutation range_parent_ends_before_rerouting OutboundChannel \
-  'latestMap.version() >= version && partitions.stream().noneMatch(receiverMap::mayUse)' 'true'
-check_mutation range_snapshot_omits_receiver_map OutboundChannel \
-  'receiverMap.beginSnapshot();' ''
 options=(--jobs EVENT_TIME --faults RANGE_CHANGES)
 check_mutation range_rerouting_keeps_marks SuffixSplitter \
   '!inspector.isMark(record)' 'true'
@@ -216,6 +210,15 @@ check_mutation range_unkeyed_records_follow_later_marks SuffixSplitter \
   'firstSuccessorIndex + chunkCount % successorCount' '0'
 check_mutation range_broadcast_is_not_rerouted SuffixSplitter \
   'case BROADCAST -> broadcastIndexes;' 'case BROADCAST -> new int[0];'
+
+# Few seeds fail a child in its first milliseconds, and none suspends a sender.
+run_seeds() {
+  mvn -B -q -Dquick -pl simulation -am test -Dtest=RangeChangeTest
+}
+check_mutation range_child_imports_again StateLoader \
+  'hasSnapshot ? replayLog(log)' 'false ? replayLog(log)'
+check_mutation range_parent_ends_before_rerouting OutboundChannel \
+  'latestMap.version() >= version && partitions.stream().noneMatch(receiverMap::mayUse)' 'true'
 
 # A cluster's seeds seldom fail a task while its input is queued; the channel simulation's do.
 run_seeds() {

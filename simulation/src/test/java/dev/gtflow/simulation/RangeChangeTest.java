@@ -162,6 +162,28 @@ class RangeChangeTest {
   }
 
   @Test
+  void childThatHasProcessedInputRestoresFromItsOwnLog() {
+    sendLines("ok");
+    CompletableFuture<Void> split = startSplit("check");
+    assertThat(simulator.runUntil(() -> getLayout("check").map().version() > 0, TIMEOUT)).isTrue();
+    List<SimulatedNode> nodes = job.getCluster().getNodes();
+    // The logs work, but the controller cannot record that the children have started.
+    nodes.forEach(node -> node.getDisk().failWritesIf(path -> path.contains("raft")));
+    sendLines("ok");
+    simulator.await(producer.flush(), TIMEOUT);
+    assertThat(nodes)
+        .allMatch(node -> node.getView().findJob("job").orElseThrow().isChangingRanges());
+
+    nodes.forEach(node -> node.getProcess().losePower());
+    nodes.forEach(node -> node.getDisk().failWritesIf(path -> false));
+    nodes.forEach(SimulatedNode::ensureRunning);
+
+    simulator.await(split, TIMEOUT);
+    sendLines("ok");
+    assertExactOutput();
+  }
+
+  @Test
   void abortedRepartitioningReturnsToTheOldRanges() {
     sendLines("ok");
     CompletableFuture<Void> repartitioning = job.startRepartition(Optional.of(21), Map.of());
