@@ -75,6 +75,9 @@ is merged into a single task only by a migration. The migration of repartitionin
 | A parent waited for its own parents, as the model suggested, so one suspended sender would have kept every descendant. A parent's delivery already includes that of its ancestors | Writing `RangeChangeTest` |
 | A snapshot that was requested during a pass was forgotten, and a split waited 8 s | The benchmark's log |
 
+Random seeds found five of eleven mutations within 28 seeds. Five others are checked by `RangeChangeTest` and `SuffixSplitterTest`. No test notices a snapshot that omits the sender's map, which
+matters only if the sender then restores a closed link.
+
 ## The pause
 
 `gtflow bench`: the fleet job at 1.5 million events/s, three servers and the load on 8 cores of a 32-core AMD EPYC. Three runs each, with exact output; the last row lacks one, which our 70 s timeout ended. Figures are the highest latencies, which are 0.35 to 0.39 s without a change.

@@ -202,14 +202,8 @@ check_mutation range_child_imports_before_final_checkpoint StateTransfer \
 check_mutation range_closed_parent_takes_input Task \
   'chain != null && !isClosed() &&' 'chain != null &&'
 options=(--jobs EVENT_TIME --faults RANGE_CHANGES)
-check_mutation range_rerouting_keeps_marks SuffixSplitter \
-  '!inspector.isMark(record)' 'true'
 check_mutation range_mark_is_not_repeated MarkTracker \
   'getVertex(channel.fromStage()).hasSentMark = false;' ''
-check_mutation range_unkeyed_records_follow_later_marks SuffixSplitter \
-  'firstSuccessorIndex + chunkCount % successorCount' '0'
-check_mutation range_broadcast_is_not_rerouted SuffixSplitter \
-  'case BROADCAST -> broadcastIndexes;' 'case BROADCAST -> new int[0];'
 
 # Few seeds fail a child in its first milliseconds, and none suspends a sender.
 run_seeds() {
@@ -219,6 +213,17 @@ check_mutation range_child_imports_again StateLoader \
   'hasSnapshot ? replayLog(log)' 'false ? replayLog(log)'
 check_mutation range_parent_ends_before_rerouting OutboundChannel \
   'latestMap.version() >= version && partitions.stream().noneMatch(receiverMap::mayUse)' 'true'
+
+# Few seeds reroute a mark, a broadcast row or an unkeyed event.
+run_seeds() {
+  mvn -B -q -Dquick -pl runtime -am test -Dtest=SuffixSplitterTest
+}
+check_mutation range_rerouting_keeps_marks SuffixSplitter \
+  '!inspector.isMark(record)' 'true'
+check_mutation range_unkeyed_records_follow_later_marks SuffixSplitter \
+  'firstSuccessorIndex + chunkCount % successorCount' '0'
+check_mutation range_broadcast_is_not_rerouted SuffixSplitter \
+  'case BROADCAST -> broadcastIndexes;' 'case BROADCAST -> new int[0];'
 
 # A cluster's seeds seldom fail a task while its input is queued; the channel simulation's do.
 run_seeds() {
