@@ -55,6 +55,21 @@ The question: does one task hold 500,000 events/s when no entry is cached, on re
 | A new server had all shards | Within 40 s |
 | One server's host withheld up to a whole core | Each of its reads then took 5 ms, and the task that moved to it slowed the whole job to 30,000 events/s. The controller did not move it away |
 
+A second run, at `9475e703`, had nine partitions and a tighter ballast: a server's sampled memory stayed under 940 MiB, and its disk under 18 GB. It **missed** the rate too, and ended 9 minutes behind, unchecked. The hosts withheld
+0.25 to 0.7 cores of each server, and a wait for pages took 2 to 10 ms. The devices also read far more than merges and lookups needed, which led to the uncached reads above. Those have not run on three machines. Neither run gives a stall.
+
+## Three partitions or nine
+
+The routine case on the idle machine, with a kill; three runs each. The second column also has the uncached reads of merges and the rule for slow reads, so the partitions' own share is unknown.
+
+| | Three, `9475e703` | Nine, `bd13648b` |
+|---|---|---|
+| Cores before the kill | About 2.7 | About 3.3 |
+| p99 of `billing` in 5 s, without a backlog | 0.4 to 1.6 s | 0.4 to 0.7 s |
+| Longest latency after the kill: its keys; others | Over 10.7 s, and growing; 1.7 to 2.3 s | 3.0 to 4.3 s; 0.9 to 1.4 s |
+
+Every run slows down for 5 to 10 s when the fill ends, and the first lookups and expiries meet cold caches and uncompiled code. One with nine partitions then acknowledged nothing for over 10 s, on seven busy cores. Its cause is not known.
+
 ## Against Flink with RocksDB
 
 One partition and 256 MiB: our heap, or Flink 2.2.1's heap and managed memory, in halves. Flink took checkpoints every 10 s, wrote one unsynced copy and generated its load in the job; we sync three copies, and receive the load over
