@@ -3,7 +3,6 @@ package dev.gtflow.protocol.overlay;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.gtflow.protocol.overlay.RoutedFrame.Service;
-import java.util.Locale;
 
 /**
  * The kinds of frames that have a {@link WriteQueue} each, and how long that waits for them. See
@@ -29,11 +28,9 @@ enum Traffic {
   final int minSourcePercent;
 
   Traffic(int maxDelayMillis, int idleTimeoutMillis, int minSourcePercent) {
-    String prefix = "gtflow." + name().toLowerCase(Locale.ROOT);
-    maxDelayNanos = MILLISECONDS.toNanos(Integer.getInteger(prefix + ".max", maxDelayMillis));
-    idleTimeoutNanos =
-        MILLISECONDS.toNanos(Integer.getInteger(prefix + ".idle", idleTimeoutMillis));
-    this.minSourcePercent = Integer.getInteger(prefix + ".percent", minSourcePercent);
+    maxDelayNanos = MILLISECONDS.toNanos(maxDelayMillis);
+    idleTimeoutNanos = MILLISECONDS.toNanos(idleTimeoutMillis);
+    this.minSourcePercent = minSourcePercent;
   }
 
   /** Returns the kind of a large cluster's frame that leaves in {@code stage}. */
