@@ -8,7 +8,7 @@
 
 Three to six node processes shared three cores with the clients; the offline readers and Iceberg's extreme values had one node and no node faults. About every 15 s, a minority was killed, terminated, paused, cut off or wiped, or all nodes were killed.
 Meanwhile up to four clients split and merged random ranges with `AdminClient.changeRange`, and commands repartitioned, aborted, upgraded, migrated, stopped, backed up and restored the job.
-Java, HTTP and `send` producers restarted from their latest token, an older one, or none. The builds were from `ff9453b0` to `f04acd6d`, and the first five histories and the offline readers were repeated on the last.
+Java, HTTP and `send` producers restarted from their latest token, an older one, or none. The builds were from `ff9453b0` to `f04acd6d`, and the first five histories and the offline readers were repeated on the last. The first, with automatic partitions, and the third also ran on `9cdce64e`.
 
 | History | Promises that it compares with the clients' records |
 |---|---|
@@ -26,7 +26,7 @@ The first and third checkers reported a dropped, a repeated and a reordered reco
 
 ## Results
 
-About 2,900 single splits and merges, and those of several hundred repartitionings, lost, repeated or changed no stored record. The findings were all at the edges:
+About 3,000 single splits and merges, and those of several hundred repartitionings, lost, repeated or changed no stored record. The findings were all at the edges:
 
 | Finding | State |
 |---|---|
@@ -44,7 +44,7 @@ A sound procedure needs a stop that all readers share, or a coordinator for the 
 
 - Relays at their real size, and disks that lose unsynced writes: the processes were only killed.
 - I/O loops under their real thresholds, which three cores do not reach. A build with lowered thresholds, which moved sockets back and forth, was exact in one `bench --fault random` with TLS.
-- Of the automatic policy: hot keys, splits by size, added nodes, large state, and faults during its merges. Two runs covered its splits under faults, and its merges without.
+- Of the automatic policy: hot keys, splits by size, added nodes, large state, and faults during its merges. Three runs covered its splits under faults, and one of them its merges without.
 - Dead letters of `mapAsync`; Iceberg's JDBC and REST catalogs, and S3; how soon state expires, which each fault delays.
 
 ## Changed tests
