@@ -29,7 +29,7 @@ Twice each hop, these add up to 99 ms; half of the members had answered after 10
 - **Not built: one entry for a cell's checkpoints.** It would divide a member's shards by about 15, but a relay would then write for owners that it cannot fence, and a takeover would have to seal other nodes' logs.
 - **A relay recognizes a wave by its sources**, and not by a clock: it writes when most neighbors that were active in the last second have delivered. Fixed slots would need the phases of all jobs.
   One late entry costs nearly as many packets and syncs as a whole wave, so late shards wait longest, and for each other.
-- **The price is paid by a lone frame in a busy cluster:** up to 12 and 8 ms at its two relays. `OverlayTest` therefore allows it 60 ms for a round trip, instead of 30. Retransmissions and requests take the second route, which waits 3 ms.
+- **The price is paid by a lone frame in a busy cluster:** up to 25 and 20 ms at its two relays. `OverlayTest` therefore allows it 120 ms for a round trip, instead of 30. Retransmissions and requests take the second route, which waits 3 ms.
 - **A receipt covers no frame that still waits.** Queues flush separately, so a killed relay would otherwise lose frames that it had confirmed.
 - **Ticks follow a shared clock.** Each time exchange bounds a node's offset by its parent's time, between the request's departure and the reply's arrival. Clamping into those bounds needs no filter: a slow exchange changes nothing.
 - **Two relays for each cell share the shards.** They were already connected, as the two routes. Two successors are now connected too, which raises a relay's peers among 100 servers from 27 to 36, and `OverlayTest`'s bound from 30 to 36.
@@ -60,8 +60,8 @@ The topologies `pairs` and `grid` [had lost](overlay.md#topologies-on-real-machi
 - **Four relays for each cell gained nothing** beyond the noise (107 ms against 115), and two were less than the expected halving of a relay's load.
 - **Syncs fell to 21 a second, not to 8.** With aligned ticks a relay passes shards to other cells 10 times a second, but to its members 24 times, because some cell is nearly always late.
 
-These runs waited up to 25 and 20 ms for a wave, and 40 ms for shards. On a third set of machines, in seconds 50 to 82, waits of 12, 8 and 25 ms took the quorum from 92 to 77 ms and the p99 from 0.75 to 0.7 s,
-with the mean node at 13.7 and 13.9%. They are now the defaults, after that one run without faults.
+On a third set of machines, in seconds 50 to 82, waits of 12, 8 and 25 ms instead of 25, 20 and 40 took the quorum from 92 to 77 ms. The median node's CPU time rose from 12.4 to 13.8%, and the mean's from 13.7 to 13.9%.
+That was one run without faults, so the longer waits remain; 3fbc48de has the shorter ones.
 
 A profile of an ordinary node in seconds 120 to 180, as shares of its main loop:
 
@@ -77,7 +77,7 @@ The scrub took 7% of the process, to decode batch metadata that it only had to v
 
 With 45% of the servers paused, the median seal took 1.2 s, twice as long as with one relay. Every node dialed the new relays of its cell at once, one of which then needed 6 s for its connections. And the
 second route preferred an undialed relay to the first route's, so seals waited for those dials. Each bundle now says whether its sender is ready to relay.
-`OverlayTest` shows that no request then waits for a dial while one connected relay remains.
+`OverlayTest` shows that no request then waits for a dial while one connected relay remains. In the next run, on other machines, the mean seal took 0.42 s.
 
 ## What remains, in order
 

@@ -162,7 +162,7 @@ class OverlayTest extends OverlayFixture {
     assertThat(endpoints.get(10).process.getNetwork().getReceivedByteCount()).isLessThan(2_000_000);
     long relayedBytes = endpoints.get(17).process.getNetwork().getReceivedByteCount();
     origin.sendRequest(endpoints.get(27), 2);
-    runMillis(60);
+    runMillis(120);
     assertThat(origin.countRepliers(2)).isOne();
     assertThat(endpoints.get(17).process.getNetwork().getReceivedByteCount())
         .as("a small frame keeps its relays")

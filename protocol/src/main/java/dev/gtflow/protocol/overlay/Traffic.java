@@ -14,9 +14,9 @@ enum Traffic {
   /** Any few of a cell's nodes may commit at a tick, so no share of them is awaited. */
   SHARD_CROSSING(8, 4, 0),
   /** Each pass costs every member a sync and a reply. */
-  SHARD_DOWNLINK(25, 3, 70),
-  CROSSING(12, 3, 70),
-  DOWNLINK(8, 3, 70);
+  SHARD_DOWNLINK(40, 3, 70),
+  CROSSING(25, 3, 70),
+  DOWNLINK(20, 3, 70);
 
   /** How long the first frame waits for a wave. */
   final long maxDelayNanos;
