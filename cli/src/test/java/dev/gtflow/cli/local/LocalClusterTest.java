@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gtflow.client.ClientConfig;
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.protocol.admin.ChangeNode;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -59,7 +61,9 @@ class LocalClusterTest {
     }
   }
 
-  private static String getCommandLine(LocalCluster cluster, LocalNode node) {
-    return cluster.findProcess(node).orElseThrow().info().commandLine().orElseThrow();
+  /** {@link ProcessHandle.Info} has only the first 4,096 characters. */
+  private static String getCommandLine(LocalCluster cluster, LocalNode node) throws IOException {
+    long pid = cluster.findProcess(node).orElseThrow().pid();
+    return Files.readString(Path.of("/proc/" + pid + "/cmdline")).replace('\0', ' ');
   }
 }
