@@ -109,7 +109,7 @@ With 0.5 ms, the longest latency was 3.8 s after one kill, 12.0 s with 45% silen
 returned, and 5.3 s after 10% were killed. The 10.0 s without a fault began with a server that answered nothing for over 2 s. Its task went to the only idle node, which had
 been evacuated for pauses until 2 s earlier, and took 4.6 s to restore there.
 
-## What stands in the way
+### What stood in the way
 
 The limit is a p99 of about 0.4 s, and the runs are at 3 to 4 times that. Machines are two thirds idle, so they mostly wait.
 
@@ -163,3 +163,32 @@ The last ran on servers that had just become relays. The 7.6 s were a planned mo
 ## Ticks without a margin
 
 The questions: what does a phase of 0 gain, and what remains of the stalls without planned moves?
+
+Revision 2aefaad2 also connects new relays before it uses them. Both runs were exact, on new machines.
+
+| | Default, seconds 50 to 82 | Shorter waits in the relays, the same | Default, seconds 140 to 180 |
+|---|---|---|---|
+| `billing` p99; longest latency, s | 0.73; 2.1 | 0.65; 1.2 | 0.64; 1.0 |
+| Mean wait for a write quorum, ms | 92 | 77 | 68 |
+| Median machine, % of its core: the main loop; the node process | 7.1; 12.4 | 7.7; 13.8 | 5.9; 10.4 |
+| Its task; journal; optimizing compiler; idle | | | 1.3; 0.9; 1.9; 82 |
+| Median relay: idle, % | 53 | 53 | 60 |
+
+The phase gained about the 100 ms that it had cost, judging by runs on different machines. Shorter waits trade CPU time for latency, and both targets are missed, so the default stayed.
+
+| Seconds after the fault | New controller | Tasks assigned | Restored: half, 90%, last | Longest latency | Target |
+|---|---|---|---|---|---|
+| One server killed | | | | 1.2 | 2 |
+| 45% silent, with the controller | 2.6 | 4.1 | 6.2, 6.6, 7.1 | 8.3 | 8 |
+| They return | | | | 2.7 | 3 |
+| 10% killed, this time with the controller | 0.3 | 2.1 | 2.9, 3.1, 3.7 | 4.8 | 4 |
+
+## What stands in the way
+
+The limit is a p99 of about 0.4 s. Machines are 82% idle.
+
+1. **Latency** is the producers' linger (250 ms) and lead (35), two commits (70 each), the shuffle, and up to two ticks of the ledger. Shorter waits in the relays or a shorter linger reach 0.6 s, at more CPU time.
+2. **CPU time** is 11%, of which the main loop has 6.4. `InlineSmallCode=1000` [saved a fifth of the compiler's time](compiled-chains.md) locally. A [quorum of 220](stripe-spares.md) would save about a third of the shards' bytes.
+3. **A new controller takes 1.5 to 1.8 s to assign the tasks,** also when the failed processes have exited and refuse connections. That alone is the miss in both rows. Probes could start with the campaign.
+4. **14 ledger tasks were moved one at a time** during the first 95 s, although nothing had failed. The deploy should place them there at once.
+5. Producers and readers are still direct. With four load machines they are few of a node's frames; with hundreds they are not.

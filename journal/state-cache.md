@@ -83,8 +83,9 @@ stopped `reorder` and the event-time stages from visiting every key after each r
 The old task's tail has row deltas in the old layout, so it cannot be converted. A store with the old schemas therefore replays it and flushes it in memory, and the new store takes that run as its own flush.
 Columns keep their ids, so a rename changes no entry. A value that lay in a row moves to its column's encoded form, since its layout follows from the schema.
 
-Checking all values before the commit was not built. The old tasks would have to load the new jar and scan while they run, and then recheck what they wrote meanwhile. Conversions that can fail by their
-schemas still copy, and a sample covers the constructors. Merges do not convert, so the list of migrations only grows.
+The first version checked only 4,096 keys, and its time above is with that sample. A constructor that refused a rarer value then passed the upgrade, and failed the task later (`LargeMigrationTest`). All values are now read
+during the pause, which was not timed again. To check them in the background, the old tasks would have to load the new jar, scan while they run, and then recheck what they wrote meanwhile. Conversions that can fail by their
+schemas still copy. Merges do not convert, so the list of migrations only grows.
 
 | One run each, three servers on three busy cores | Result |
 |---|---|

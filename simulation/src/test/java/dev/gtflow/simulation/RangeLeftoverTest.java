@@ -139,10 +139,15 @@ class RangeLeftoverTest {
     int slowPartition = Partitioner.computePartition(slowLine.array(), 0, slowLine.length(), 2);
     ReaderOptions otherKeys = ReaderOptions.TO_END.withPartitions(Set.of(1 - slowPartition));
     RangeTestJob.Read before = job.readToEnd(otherKeys);
-    producer.append(List.of(slowLine));
-    job.simulator.runFor(Duration.ofMillis(500));
     CompletableFuture<Void> split = job.startSplit(slowPartition);
-    job.waitForLayout(layout -> layout.map().version() == 1);
+    // The parent flushes between two slow lines, so the switch falls into a later one.
+    for (int step = 0; step < 2_000 && job.getLayout().map().version() == 0; step++) {
+      if (step % 100 == 0) {
+        producer.append(List.of(slowLine));
+      }
+      job.simulator.runFor(Duration.ofMillis(40));
+    }
+    assertThat(job.getLayout().map().version()).isEqualTo(1);
     job.simulator.runFor(Duration.ofMillis(200));
 
     producer.append(RangeTestJob.createLines());

@@ -55,20 +55,6 @@ public final class StateMigration {
 
   private static final int KEYS_PER_SECTION = 16_384;
 
-  /** A migration in place passes so many keys, and entries of each state, to the new codecs. */
-  private static final int SAMPLED_KEY_COUNT = 4096;
-
-  private static final int SAMPLED_ENTRY_COUNT = 16;
-
-  /** Ends the scan of a state's entries. */
-  private static final class EndOfSample extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    EndOfSample() {
-      super(null, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
-    }
-  }
-
   /** One state of the old task, its successor, and the conversion of its entries. */
   private record Copier(
       StateAccessor from, StateAccessor to, UnaryOperator<List<Object>> converter) {
@@ -82,21 +68,9 @@ public final class StateMigration {
               });
     }
 
-    /** Throws if the new codecs refuse one of the selected key's first entries. */
+    /** Throws if the new codecs refuse an entry of the selected key. */
     void checkEntries() {
-      int[] remainingCount = {SAMPLED_ENTRY_COUNT};
-      try {
-        from.scanner()
-            .accept(
-                entry -> {
-                  Objects.requireNonNull(converter.apply(entry));
-                  if (--remainingCount[0] == 0) {
-                    throw new EndOfSample();
-                  }
-                });
-      } catch (EndOfSample expected) {
-        // A scanner has no other way to stop.
-      }
+      from.scanner().accept(entry -> Objects.requireNonNull(converter.apply(entry)));
     }
   }
 
@@ -180,20 +154,29 @@ public final class StateMigration {
     if (!inPlace.isApplicable()) {
       return copyKeys(new KeyScan(source));
     }
-    checkSample();
-    return inPlace
-        .tryShareRuns()
-        .map(shared -> shared.thenCompose(ignored -> copyKeys(KeyScan.ofReplicatedKeys(source))))
-        .orElseGet(() -> copyKeys(new KeyScan(source)));
+    KeyScan scan = new KeyScan(source);
+    return target
+        .getLog()
+        .runSteps(() -> tryCheckKey(scan))
+        .thenCompose(
+            checked ->
+                inPlace
+                    .tryShareRuns()
+                    .map(
+                        shared ->
+                            shared.thenCompose(
+                                ignored -> copyKeys(KeyScan.ofReplicatedKeys(source))))
+                    .orElseGet(() -> copyKeys(new KeyScan(source))));
   }
 
-  /** A constructor of the new code may refuse a value, above all one with a default. */
-  private void checkSample() {
-    KeyScan scan = new KeyScan(source);
-    for (int count = 0; count < SAMPLED_KEY_COUNT && scan.trySelectNextKey(); count++) {
-      copiers.forEach(Copier::checkEntries);
+  /** A constructor of the new code may refuse any value, and only now can the change be undone. */
+  private boolean tryCheckKey(KeyScan scan) {
+    if (!scan.trySelectNextKey()) {
+      scan.close();
+      return false;
     }
-    scan.close();
+    copiers.forEach(Copier::checkEntries);
+    return true;
   }
 
   private CompletableFuture<Void> copyKeys(KeyScan scan) {
