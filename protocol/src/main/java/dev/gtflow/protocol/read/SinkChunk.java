@@ -1,13 +1,24 @@
 package dev.gtflow.protocol.read;
 
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.RecordCursor;
+import dev.gtflow.protocol.wire.Since;
 import dev.gtflow.protocol.wire.WireWriter;
 import java.util.List;
 
 /** Consecutive length-prefixed records of one sink partition. */
-public record SinkChunk(long firstOffset, int recordCount, Bytes records) {
-  /** Joins one or more consecutive chunks. */
+public record SinkChunk(
+    long firstOffset,
+    int recordCount,
+    Bytes records,
+    @Since(FormatLevel.V4) RecordAttributes attributes) {
+
+  public SinkChunk(long firstOffset, int recordCount, Bytes records) {
+    this(firstOffset, recordCount, records, RecordAttributes.NONE);
+  }
+
+  /** Joins one or more consecutive chunks, whose attributes {@link RecordAttributes#canJoin}. */
   public static SinkChunk concatenate(List<SinkChunk> chunks) {
     SinkChunk first = chunks.get(0);
     if (chunks.size() == 1) {
@@ -19,7 +30,8 @@ public record SinkChunk(long firstOffset, int recordCount, Bytes records) {
     return new SinkChunk(
         first.firstOffset,
         chunks.stream().mapToInt(SinkChunk::recordCount).sum(),
-        writer.toBytes());
+        writer.toBytes(),
+        RecordAttributes.concatenate(chunks.stream().map(SinkChunk::attributes).toList()));
   }
 
   public long getEndOffset() {
@@ -33,6 +45,13 @@ public record SinkChunk(long firstOffset, int recordCount, Bytes records) {
     }
     int skippedCount = Math.toIntExact(offset - firstOffset);
     return new SinkChunk(
-        offset, recordCount - skippedCount, RecordCursor.skipRecords(records, skippedCount));
+        offset,
+        recordCount - skippedCount,
+        RecordCursor.skipRecords(records, skippedCount),
+        attributes.slice(skippedCount, recordCount, recordCount));
+  }
+
+  public SinkChunk withAttributes(RecordAttributes newAttributes) {
+    return new SinkChunk(firstOffset, recordCount, records, newAttributes);
   }
 }

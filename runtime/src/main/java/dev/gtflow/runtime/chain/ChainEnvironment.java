@@ -13,6 +13,10 @@ public interface ChainEnvironment {
 
   ChainOutput getSinkOutput(String sinkName);
 
+  default SinkAnnotator getSinkAnnotator(String sinkName) {
+    return SinkAnnotator.NONE;
+  }
+
   long getCurrentTimeMillis();
 
   /** Returns a monotonic time, by which the chain divides its work into slices. */

@@ -452,9 +452,12 @@ public final class OperatorChain {
       sourceInputs.put(
           name, createSourceInput(stage, Codecs.normalize(code.outputCodecs().get(0)), outputs));
     } else if (stage.kind() == StageKind.SINK) {
-      dependencies
-          .getReachableOutputs(name)
-          .add(sinkOutputs.computeIfAbsent(name, environment::getSinkOutput));
+      ChainOutput output = environment.getSinkOutput(name);
+      dependencies.getReachableOutputs(name).add(output);
+      sinkOutputs.put(
+          name,
+          HashedSinkOutput.wrapIfKeyed(
+              plan, stage, output, environment.getSinkAnnotator(name), invocation));
     } else {
       StageRunner runner = new StageRunner(stage, code, invocation, environment, outputs);
       if (runner.getOperator() instanceof DeduplicateOperator<?> operator

@@ -86,7 +86,7 @@ public final class PartitionSalvage {
   }
 
   private void applySection(WireReader reader) {
-    SinkPartition.Section section = SinkPartition.readSection(reader, history);
+    SinkPartition.Section section = SinkPartition.readSection(reader, history, markMillis -> {});
     blocks = blocks.replaceSuffix(section.blocks());
     rolledOffset = section.rolledOffset();
     Stream.concat(

@@ -3,11 +3,14 @@ package dev.gtflow.runtime.sink;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.read.EncodedChunk;
+import dev.gtflow.protocol.read.RecordAttributes;
 import dev.gtflow.protocol.read.SinkChunk;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.protocol.wire.WireWriter;
+import dev.gtflow.runtime.chain.SinkAnnotator;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.task.SinkWriter;
@@ -15,8 +18,10 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The records that one task emits to one sink. A checkpoint holds the list of durable blocks and
@@ -26,10 +31,11 @@ import java.util.function.Supplier;
  * and its checkpoint waits for them. A slow sink's records are checkpointed first, and become a
  * block when there are enough.
  */
-final class SinkPartition implements SinkWriter, CheckpointParticipant {
+final class SinkPartition implements SinkWriter, SinkAnnotator, CheckpointParticipant {
   /** A failover can add a range, so only snapshots list all of them. */
   private static final int MAX_REPEATED_RANGE_COUNT = 8;
 
+  private static final WireFormat<Annotations> ANNOTATIONS = WireFormat.of(Annotations.class);
   private static final WireFormat<Section> FORMAT = WireFormat.of(Section.class);
 
   /** Blocks hold the records before {@code rolledOffset}; this and earlier sections, the rest. */
@@ -38,7 +44,26 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     Section withoutRecords() {
       return new Section(blocks, rolledOffset, List.of(), List.of());
     }
+
+    List<RecordAttributes> listAttributes() {
+      return Stream.concat(
+              pendingBlocks.stream().map(Block::attributes),
+              chunks.stream().map(SinkChunk::attributes))
+          .toList();
+    }
+
+    Section withAttributes(List<RecordAttributes> attributes) {
+      Iterator<RecordAttributes> next = attributes.iterator();
+      return new Section(
+          blocks,
+          rolledOffset,
+          pendingBlocks.stream().map(block -> block.withAttributes(next.next().copy())).toList(),
+          chunks.stream().map(chunk -> chunk.withAttributes(next.next().copy())).toList());
+    }
   }
+
+  /** Follows the history since format level 4, because a section starts with no version. */
+  record Annotations(List<RecordAttributes> attributes, long markMillis) {}
 
   private final Supplier<SinkSettings> settings;
   private final BlockLog blocks;
@@ -56,6 +81,11 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
   /** A section that changes nothing after the last one. */
   private Section emptySection = new Section(BlockRanges.EMPTY, 0, List.of(), List.of());
 
+  private final RecordAttributes.Builder openAttributes = new RecordAttributes.Builder();
+  private RecordAttributes.Kind kind = RecordAttributes.Kind.UNKNOWN;
+  private long markMillis = RecordAttributes.NO_MARK;
+  private long checkpointedMarkMillis = RecordAttributes.NO_MARK;
+  private long committedMarkMillis = RecordAttributes.NO_MARK;
   private int openRecordCount;
   private long sealedOffset;
   private long checkpointedOffset;
@@ -87,14 +117,19 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
             blocks, loop, () -> settings.get().bufferBytes(), this::evictUncommittedChunks);
   }
 
-  /** Decodes a section, and applies its trailer to {@code history}. */
-  static Section readSection(WireReader reader, SinkHistory history) {
+  /** Decodes a section, and applies its trailer to {@code history} and {@code markListener}. */
+  static Section readSection(WireReader reader, SinkHistory history, LongConsumer markListener) {
     Section section = FORMAT.read(reader);
     // A section of release 0.1.0 ends here.
     if (reader.hasRemaining()) {
       history.restoreUpdate(reader);
     }
-    return section;
+    if (!reader.hasRemaining()) {
+      return section;
+    }
+    Annotations annotations = ANNOTATIONS.read(reader, FormatLevel.V4);
+    markListener.accept(annotations.markMillis());
+    return section.withAttributes(annotations.attributes());
   }
 
   ReadLease getLease() {
@@ -113,8 +148,38 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     return committedOffset;
   }
 
+  /** Returns a time that no record from the committed offset on precedes. */
+  long getCommittedMarkMillis() {
+    return committedMarkMillis;
+  }
+
   boolean isCommittingRecords() {
     return checkpointedOffset > committedOffset;
+  }
+
+  @Override
+  public SinkAnnotator getAnnotator() {
+    return this;
+  }
+
+  @Override
+  public void setKind(RecordAttributes.Kind newKind) {
+    kind = newKind;
+  }
+
+  @Override
+  public void addHash(int routingHash) {
+    openAttributes.addHash(routingHash);
+  }
+
+  @Override
+  public void addTime(long timeMillis) {
+    openAttributes.addTime(timeMillis);
+  }
+
+  @Override
+  public void advanceMark(long newMarkMillis) {
+    markMillis = Math.max(markMillis, newMarkMillis);
   }
 
   @Override
@@ -122,7 +187,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     openChunk.writeVarInt(length);
     openChunk.writeRaw(array, offset, length);
     openRecordCount++;
-    if (openChunk.getSize() >= settings.get().blockBytes()) {
+    if (openChunk.getSize() + openAttributes.getByteCount() >= settings.get().blockBytes()) {
       rollOpenChunk();
     }
   }
@@ -144,6 +209,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
   @Override
   public boolean hasUrgentChanges() {
     return sealedOffset + openRecordCount > checkpointedOffset
+        || markMillis > checkpointedMarkMillis
         || unrolledBytes >= settings.get().getMinBlockBytes()
         || history.hasUnwrittenDeletion();
   }
@@ -182,6 +248,10 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     WireWriter trailer = new WireWriter();
     Runnable onHistoryDurable =
         history.writeUpdate(trailer, isSnapshotDue ? 0 : checkpointedOffset);
+    long sectionMarkMillis = markMillis;
+    ANNOTATIONS.write(
+        trailer, new Annotations(section.listAttributes(), markMillis), FormatLevel.V4);
+    checkpointedMarkMillis = markMillis;
     isSnapshotDue = false;
     isSectionPrepared = false;
     checkpointedOffset = sealedOffset;
@@ -194,6 +264,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
         List.of(FORMAT.encode(section), trailer.toBytes()),
         () -> {
           renewLease.run();
+          committedMarkMillis = sectionMarkMillis;
           commitRecords(endOffset, rolledOffset);
           onHistoryDurable.run();
         });
@@ -209,7 +280,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
 
   @Override
   public void restoreSection(Bytes data) {
-    Section section = readSection(new WireReader(data), history);
+    Section section = readSection(new WireReader(data), history, this::advanceMark);
     emptySection = section.withoutRecords();
     blocks.restoreRanges(section.blocks());
     writer.restoreDurableOffset(section.rolledOffset());
@@ -219,7 +290,10 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     for (SinkChunk chunk : section.chunks()) {
       restoreChunk(
           new SinkChunk(
-              chunk.firstOffset(), chunk.recordCount(), Bytes.wrap(chunk.records().toArray())));
+              chunk.firstOffset(),
+              chunk.recordCount(),
+              Bytes.wrap(chunk.records().toArray()),
+              chunk.attributes()));
     }
   }
 
@@ -231,6 +305,8 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     committedRolledOffset = rolledOffset;
     checkpointedOffset = sealedOffset;
     committedOffset = sealedOffset;
+    checkpointedMarkMillis = markMillis;
+    committedMarkMillis = markMillis;
     unrolledBytes =
         tail.listChunksAfter(rolledOffset).stream()
             .mapToLong(chunk -> chunk.records().length())
@@ -317,7 +393,12 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
   }
 
   private SinkChunk takeOpenChunk(Bytes records) {
-    SinkChunk chunk = new SinkChunk(sealedOffset, openRecordCount, records);
+    SinkChunk chunk =
+        new SinkChunk(
+            sealedOffset,
+            openRecordCount,
+            records,
+            openAttributes.takeAttributes(kind, markMillis));
     sealedOffset = chunk.getEndOffset();
     openRecordCount = 0;
     return chunk;
@@ -354,11 +435,19 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
       long targetBytes = Math.max(0, unrolledBytes - settings.get().getMinBlockBytes());
       while (unrolledBytes > targetBytes) {
         SinkChunk chunk = unrolled.next();
+        if (!selected.isEmpty() && !selected.get(0).attributes().canJoin(chunk.attributes())) {
+          addBlock(selected);
+          selected.clear();
+        }
         selected.add(chunk);
         unrolledBytes -= chunk.records().length();
       }
-      writer.addBlock(Block.compress(SinkChunk.concatenate(selected), history.advanceTimestamp()));
+      addBlock(selected);
     }
+  }
+
+  private void addBlock(List<SinkChunk> chunks) {
+    writer.addBlock(Block.compress(SinkChunk.concatenate(chunks), history.advanceTimestamp()));
   }
 
   private void commitRecords(long endOffset, long rolledOffset) {

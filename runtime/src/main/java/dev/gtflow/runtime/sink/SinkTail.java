@@ -23,7 +23,7 @@ final class SinkTail {
   void addChunk(EncodedChunk chunk) {
     removeChunks(chunk.firstOffset(), chunk.getEndOffset());
     chunksByEndOffset.put(chunk.getEndOffset(), chunk);
-    byteCount += chunk.data().length();
+    byteCount += chunk.getByteCount();
   }
 
   void removeChunks(long startOffset, long endOffset) {
@@ -39,7 +39,7 @@ final class SinkTail {
   void evictChunks(long evictableOffset, long endOffset, long maxBytes) {
     long limitBytes = maxBytes + sumBytes(selectChunks(endOffset, Long.MAX_VALUE));
     while (byteCount > limitBytes && chunksByEndOffset.firstKey() <= evictableOffset) {
-      byteCount -= chunksByEndOffset.pollFirstEntry().getValue().data().length();
+      byteCount -= chunksByEndOffset.pollFirstEntry().getValue().getByteCount();
     }
   }
 
@@ -55,13 +55,18 @@ final class SinkTail {
     int selectedBytes = 0;
     for (EncodedChunk chunk : selectChunks(offset, endOffset).values()) {
       EncodedChunk rest = chunk.slice(offset, endOffset);
-      selectedBytes += rest.data().length();
+      selectedBytes += rest.getByteCount();
       if (selectedBytes > maxBytes && (isSizeStrict || !selected.isEmpty())) {
         break;
       }
       selected.add(rest);
     }
-    if (selected.size() < 2 || selected.stream().anyMatch(EncodedChunk::isCompressed)) {
+    if (selected.size() < 2
+        || selected.stream()
+            .anyMatch(
+                chunk ->
+                    chunk.isCompressed()
+                        || !chunk.attributes().canJoin(selected.get(0).attributes()))) {
       return selected;
     }
     // A slow sink has a small chunk for each checkpoint; they become one batch.
@@ -77,7 +82,7 @@ final class SinkTail {
   private static long sumBytes(NavigableMap<Long, EncodedChunk> chunks) {
     long total = 0;
     for (EncodedChunk chunk : chunks.values()) {
-      total += chunk.data().length();
+      total += chunk.getByteCount();
     }
     return total;
   }

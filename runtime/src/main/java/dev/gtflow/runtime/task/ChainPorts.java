@@ -13,6 +13,7 @@ import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.runtime.chain.CallPort;
 import dev.gtflow.runtime.chain.ChainEnvironment;
 import dev.gtflow.runtime.chain.ChainOutput;
+import dev.gtflow.runtime.chain.SinkAnnotator;
 import dev.gtflow.runtime.channel.ChannelContext;
 import dev.gtflow.runtime.channel.InboundChannel;
 import dev.gtflow.runtime.channel.OutboundChannel;
@@ -111,6 +112,11 @@ final class ChainPorts implements ChainEnvironment {
   @Override
   public ChainOutput getSinkOutput(String sinkName) {
     return new SinkOutput(sinkWriters.getOrDefault(sinkName, new MissingSink(sinkName)));
+  }
+
+  @Override
+  public SinkAnnotator getSinkAnnotator(String sinkName) {
+    return sinkWriters.getOrDefault(sinkName, new MissingSink(sinkName)).getAnnotator();
   }
 
   /** A sink that no plugin stores, as in a task that only imports state. */

@@ -1,5 +1,7 @@
 package dev.gtflow.runtime.task;
 
+import dev.gtflow.runtime.chain.SinkAnnotator;
+
 /** Receives the records that the operator chain emits to one sink, on the task's loop. */
 public interface SinkWriter {
   /** Copies one encoded record, which has no length prefix. It never refuses or blocks. */
@@ -7,4 +9,8 @@ public interface SinkWriter {
 
   /** Returns false to pause the inputs that feed this sink. */
   boolean hasCapacity();
+
+  default SinkAnnotator getAnnotator() {
+    return SinkAnnotator.NONE;
+  }
 }

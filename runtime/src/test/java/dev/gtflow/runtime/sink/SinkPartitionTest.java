@@ -6,6 +6,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.read.EncodedChunk;
+import dev.gtflow.protocol.read.RecordAttributes;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.protocol.wire.WireReader;
@@ -18,6 +19,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SinkPartitionTest {
   /** Records take 10 bytes, so a block has 10 to 40 of them. */
@@ -147,6 +150,48 @@ class SinkPartitionTest {
     restoring.trimBlocks(searchedHeaders::add).join();
 
     assertThat(searchedHeaders).isEmpty();
+  }
+
+  /** Each epoch adds another kind of attributes, as upgrades may, in small or large checkpoints. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 95})
+  void recordsKeepTheirAttributesThroughBlocksSlicesAndRestores(int sectionRecordCount) {
+    List<CheckpointSection> sections = new ArrayList<>();
+    List<String> expected = new ArrayList<>();
+    for (int epoch = 0; epoch < 3; epoch++) {
+      SinkPartition owner = restorePartition(sections.toArray(CheckpointSection[]::new));
+      owner.setKind(epoch == 0 ? RecordAttributes.Kind.UNKNOWN : RecordAttributes.Kind.HASHED);
+      for (int count = 1; count <= 5 * sectionRecordCount; count++) {
+        int offset = expected.size();
+        if (epoch > 0) {
+          owner.addHash(-offset);
+        }
+        if (epoch > 1) {
+          owner.addTime(1000 + offset % 7);
+          owner.advanceMark(offset);
+        }
+        writeRecords(owner, offset, offset + 1);
+        expected.add((epoch > 0 ? -offset : "-") + " " + (epoch > 1 ? 1000 + offset % 7 : "-"));
+        if (count % sectionRecordCount == 0) {
+          sections.add(commitBlocks(owner));
+        }
+      }
+    }
+
+    SinkPartition restored = restorePartition(sections.toArray(CheckpointSection[]::new));
+
+    assertThat(restored.getCommittedMarkMillis()).isEqualTo(expected.size() - 1);
+    for (int offset = 0; offset < expected.size(); offset++) {
+      EncodedChunk chunk = restored.readRecords(offset, 10_000, false).join().get(0);
+      RecordAttributes attributes = chunk.attributes();
+      int last = chunk.recordCount() - 1;
+      assertThat(
+              (attributes.hasHashes() ? attributes.getHash(last) : "-")
+                  + " "
+                  + (attributes.hasTimes() ? attributes.decodeTimes()[last] : "-"))
+          .isEqualTo(expected.get(offset + last));
+      assertThat(attributes.getMarkMillis()).isLessThan(chunk.getEndOffset());
+    }
   }
 
   private SinkPartition createPartition() {

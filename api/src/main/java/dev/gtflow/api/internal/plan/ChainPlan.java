@@ -4,6 +4,7 @@ import dev.gtflow.api.internal.graph.Channel;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -36,6 +37,21 @@ public record ChainPlan(
 
   public List<Stage> getSources() {
     return stages.stream().filter(stage -> stage.kind() == StageKind.SOURCE).toList();
+  }
+
+  /** Returns the last keyed stage of this chain that all records of {@code stageName} pass. */
+  public Optional<Stage> findKeyedOrigin(String stageName) {
+    Stage stage = stages.get(getStageNames().indexOf(stageName));
+    if (stage.key().isPresent()) {
+      return Optional.of(stage);
+    }
+    List<Channel> inputs =
+        fusedChannels.stream().filter(channel -> channel.toStage().equals(stageName)).toList();
+    return inputs.size() == 1
+            && inboundChannels.stream()
+                .noneMatch(plan -> plan.channel().toStage().equals(stageName))
+        ? findKeyedOrigin(inputs.get(0).fromStage())
+        : Optional.empty();
   }
 
   public List<Stage> getSinks() {
