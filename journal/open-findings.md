@@ -32,8 +32,6 @@ Seeds are for `simulation/simulate SEED` on commit c40b76b4, where 698 of 700 se
 
 | Finding | Evidence |
 |---|---|
-| A restore does not finish within 60 s | Seed 9100147: a backup after aborted range changes, with repeated power losses and an emptied disk during the restore. Four segments stay degraded. Not analysed |
-| An upgrade with unchanged code reports a changed key | Seed 9100655. The simulated job draws that key at random; by reading, `GroupingCheck.hasRandomKeys` saw no difference in its repeats. The run ends before the rollback |
 | The simulation's check of output after `flush` compares counts for at-least-once sinks, so a repeat could hide a missing record | An independent reading. It should compare identities |
 | A missing `cluster.crt` is reported as a file without valid certificates; `cluster stop` can return about 3 s before its processes have left | An independent trial of scoped tokens |
 | No test fails if a sender's snapshot omits its range map, or if a failover ignores the relays that its own commit chooses | Their authors' mutations |

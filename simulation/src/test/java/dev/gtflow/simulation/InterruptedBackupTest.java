@@ -9,6 +9,7 @@ import dev.gtflow.client.backup.BackupManifest;
 import dev.gtflow.client.backup.BackupRepository;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.ChangeNode;
+import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.Bytes;
@@ -52,6 +53,37 @@ class InterruptedBackupTest {
     runCallsUntil(earlier::isDone);
 
     assertThat(repository.listBackupIds()).containsExactly(earlier.join().manifest().id(), laterId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aSilentServerCostsARestoreOneTimeoutForAllOfItsTasks(int serverIndex) {
+    int taskCount = 90;
+    job.changeJob(ChangeJob.Action.DELETE);
+    job.awaitResult(
+        job.admin.deployJob(
+            CopyJobDriver.JOB,
+            Bytes.encodeUtf8("jar"),
+            new DeployOptions(Map.of(), Optional.of(taskCount), Map.of(), true, Map.of())));
+    // Enough for each task to write a block, and so to have a second log.
+    job.sendLines(CopyJobDriver.createLines("x".repeat(20_000), 2000));
+    assertThat(job.backUpJob(repository).cut().logs()).hasSizeGreaterThan(3 * taskCount / 2);
+    job.changeJob(ChangeJob.Action.DELETE);
+    CompletableFuture<BackupManifest> restore =
+        createPausedClient().restoreJob(Optional.empty(), CopyJobDriver.JOB, false);
+    // The backup begins with the checkpoint logs of one server's tasks, whose owners get cached.
+    for (int callIndex = 0; callIndex < taskCount / 3; callIndex++) {
+      runCallsUntil(() -> !waitingCalls.isEmpty());
+      waitingCalls.remove().run();
+    }
+    job.cluster.getServers().get(serverIndex).getProcess().pause();
+    long pauseNanos = simulator.nowNanos();
+
+    runCallsUntil(restore::isDone);
+
+    assertThat(Duration.ofNanos(simulator.nowNanos() - pauseNanos))
+        .isLessThan(Duration.ofSeconds(15));
+    assertThat(job.readLines()).hasSize(2000);
   }
 
   /** One side runs to its end before each request of the other side in turn. */

@@ -217,7 +217,7 @@ public final class JobTester {
             execution.collectSamples(),
             change,
             execution.getTimeMillis(),
-            () -> true);
+            () -> () -> true);
   }
 
   private void queueLines(String sourceName, SourceKeyRule rule, List<Text> lines) {

@@ -82,17 +82,20 @@ final class Transfer {
             findOwner(task)
                 .thenCompose(
                     owner ->
-                        messenger.call(
-                            owner,
-                            request,
-                            responseType,
-                            MIN_CALL_TIMEOUT_NANOS + (loop.nowNanos() - startNanos) / 8))
-                .whenComplete(
-                    (response, failure) -> {
-                      if (failure != null) {
-                        owners.remove(task);
-                      }
-                    }));
+                        messenger
+                            .call(
+                                owner,
+                                request,
+                                responseType,
+                                MIN_CALL_TIMEOUT_NANOS + (loop.nowNanos() - startNanos) / 8)
+                            .whenComplete(
+                                (response, failure) -> {
+                                  if (failure != null) {
+                                    // Otherwise each task of a dead node would cost a timeout of
+                                    // its own.
+                                    owners.values().removeIf(owner::equals);
+                                  }
+                                })));
   }
 
   <T> CompletableFuture<T> callRepository(RepositoryCall<T> call) {

@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Finds the stages to whose records an upgrade may give other keys or windows. */
@@ -60,22 +62,34 @@ public final class GroupingCheck {
     return !stagesByOldName.isEmpty();
   }
 
-  /** Runs the code of both versions on the samples, for as long as it {@code hasTime}. */
+  /**
+   * Runs the code of both versions on the samples.
+   *
+   * @param timeoutStarter starts a timeout, and returns the test of whether time remains. The
+   *     comparison gets one, and the repeats that detect random keys, which serve all stages, share
+   *     another.
+   */
   public List<StateConflict> compareVersions(
       LoadedJob oldJob,
       Map<String, List<Bytes>> samplesBySource,
       CodeChange change,
       long timeMillis,
-      BooleanSupplier hasTime) {
-    KeyComparison keys = new KeyComparison(oldJob, newJob, rules, change, timeMillis, hasTime);
+      Supplier<BooleanSupplier> timeoutStarter) {
+    KeyComparison keys =
+        new KeyComparison(oldJob, newJob, rules, change, timeMillis, timeoutStarter.get());
     // The statement is also the remedy for operators that must not run outside their tasks.
     keys.traceSamples(samplesBySource, /* runsOperators= */ !areKeysUnchanged);
-    Supplier<KeyComparison> repeat =
-        () -> {
-          KeyComparison repeated =
-              new KeyComparison(oldJob, oldJob, MigrationRules.NONE, change, timeMillis, hasTime);
-          repeated.traceSamples(samplesBySource, /* runsOperators= */ true);
-          return repeated;
+    BooleanSupplier hasTime = timeoutStarter.get();
+    List<KeyComparison> repeats = new ArrayList<>();
+    IntFunction<KeyComparison> repeat =
+        index -> {
+          if (index == repeats.size()) {
+            repeats.add(
+                new KeyComparison(
+                    oldJob, oldJob, MigrationRules.NONE, change, timeMillis, hasTime));
+            repeats.get(index).traceSamples(samplesBySource, /* runsOperators= */ true);
+          }
+          return repeats.get(index);
         };
     List<StateConflict> conflicts = new ArrayList<>();
     stagesByOldName.forEach(
@@ -117,10 +131,10 @@ public final class GroupingCheck {
 
   /** Returns whether the old version also differs from itself. Few changes need more repeats. */
   private static boolean hasRandomKeys(
-      String oldName, int changeCount, Supplier<KeyComparison> repeat) {
+      String oldName, int changeCount, IntFunction<KeyComparison> repeat) {
     return changeCount > 0
-        && Stream.generate(repeat)
-            .limit(1 + MAX_REPEAT_COUNT / changeCount)
+        && IntStream.rangeClosed(0, MAX_REPEAT_COUNT / changeCount)
+            .mapToObj(repeat)
             .anyMatch(keys -> !keys.listChanges(oldName).isEmpty());
   }
 

@@ -74,9 +74,15 @@ record ConflictFinder(
               CodeChange change =
                   JarComparison.describeChange(
                       oldJob, oldDefinition.parameters(), newJob, parameters, isOldJar);
-              long deadlineNanos = mainLoop.nowNanos() + TRACE_NANOS;
               return check.compareVersions(
-                  oldJob, samples, change, timeMillis, () -> mainLoop.nowNanos() < deadlineNanos);
+                  oldJob,
+                  samples,
+                  change,
+                  timeMillis,
+                  () -> {
+                    long deadlineNanos = mainLoop.nowNanos() + TRACE_NANOS;
+                    return () -> mainLoop.nowNanos() < deadlineNanos;
+                  });
             });
   }
 }

@@ -19,8 +19,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
+import java.util.stream.IntStream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -128,6 +130,33 @@ class JarComparisonTest {
             conflict -> conflict.reason().contains("\"bill\" has state, and its keys cannot"));
   }
 
+  @Test
+  void randomKeysAreDetectedAlsoIfTheComparisonReachesItsTimeout() throws IOException {
+    // Only the first sample keeps its key.
+    LoadedJob job =
+        compileJob(
+            SOURCE.replace(
+                "/*ALIAS*/", "+ (line.equals(\"t0,c\") ? \"\" : java.util.UUID.randomUUID())"));
+    List<Bytes> samples =
+        IntStream.range(0, 100).mapToObj(index -> Bytes.encodeUtf8("t" + index + ",c")).toList();
+
+    List<StateConflict> conflicts =
+        new GroupingCheck(job.graph(), job, MigrationRules.NONE, false)
+            .compareVersions(
+                job,
+                Map.of("lines", samples),
+                JarComparison.describeChange(job, Map.of(), job, Map.of(), false),
+                0,
+                () -> {
+                  AtomicInteger remainingSampleCount = new AtomicInteger(30);
+                  return () -> remainingSampleCount.getAndDecrement() > 0;
+                });
+
+    assertThat(conflicts)
+        .anyMatch(conflict -> conflict.reason().contains("another key in each run"))
+        .noneMatch(StateConflict::isProven);
+  }
+
   private static List<StateConflict> compareWith(
       JobGraph storedGraph, String marker, String addition, Map<String, List<Bytes>> samples)
       throws IOException {
@@ -138,7 +167,7 @@ class JarComparisonTest {
             samples,
             JarComparison.describeChange(oldJob, Map.of(), newJob, Map.of(), false),
             0,
-            () -> true);
+            () -> () -> true);
   }
 
   private static LoadedJob compileJob(String source) throws IOException {
