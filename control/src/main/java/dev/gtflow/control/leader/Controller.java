@@ -63,6 +63,7 @@ public final class Controller {
   private boolean isCommitting;
   private long nextCommitNanos;
   private long verdictDeadlineNanos = Network.NEVER;
+  private long maxVerdictDeadlineNanos = Network.NEVER;
   private long scheduledNanos = Long.MAX_VALUE;
   private Cancellable timer = Cancellable.NONE;
 
@@ -100,6 +101,7 @@ public final class Controller {
     preparer = new MovePreparer(context, () -> scheduleStep(0));
     scheduler = new Scheduler(context, preparer);
     membership = new MembershipManager(context, raft);
+    LOG.info("controlling the cluster in term {}", term);
   }
 
   /** Returns whether this controller's term continues. Afterwards it does nothing. */
@@ -173,14 +175,24 @@ public final class Controller {
     scheduleStep(0);
   }
 
-  /** The first verdict of a mass failure would otherwise delay all others by a whole commit. */
+  /**
+   * The first verdict of a mass failure would otherwise delay all others by a whole commit. Some
+   * probes take much longer than the rest, so the wait also ends when verdicts stop arriving.
+   */
   private void awaitOtherVerdicts() {
+    long now = loop.nowNanos();
     long silentCount = health.countSilentNodes();
-    if (silentCount == 0) {
-      verdictDeadlineNanos = Network.NEVER;
-    } else if (silentCount >= Tuning.NODES_PER_MOVE && !proposals.hasFailures()) {
-      verdictDeadlineNanos = loop.nowNanos() + context.timeouts().getHeartbeatNanos();
+    if (silentCount >= Tuning.NODES_PER_MOVE && !proposals.hasFailures()) {
+      maxVerdictDeadlineNanos = now + context.timeouts().getHeartbeatNanos();
+      LOG.info("awaiting the verdicts on {} further silent nodes", silentCount);
     }
+    verdictDeadlineNanos =
+        silentCount == 0
+            ? Network.NEVER
+            : Math.min(maxVerdictDeadlineNanos, now + context.timeouts().getMinProbeNanos());
+    // The scheduled step has the earlier deadline.
+    timer.cancel();
+    scheduledNanos = Long.MAX_VALUE;
   }
 
   private void scheduleStep(long delayNanos) {
