@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name the first and last processing stage and the partition, as in {@code parse..window[2]}
  * @param range the routing hashes of its keys
- * @param lagMillis the age of its oldest change that is not yet durable
+ * @param lagMillis the longest wait at its producers, in its queues or operators, or for a commit
  */
 public record TaskSummary(
     String name,

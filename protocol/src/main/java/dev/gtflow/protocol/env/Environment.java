@@ -35,6 +35,11 @@ public interface Environment {
     return 0;
   }
 
+  /** Returns the total time for which the garbage collector has paused this process. */
+  default long getCollectorPauseNanos() {
+    return 0;
+  }
+
   Disk getDisk();
 
   Network getNetwork();

@@ -42,6 +42,11 @@ public interface EventLoop extends Executor {
     future.handle((result, failure) -> true).join();
   }
 
+  /** Observes this loop's thread without stopping it. Any thread may call this. */
+  default ThreadSample sampleThread() {
+    return ThreadSample.UNKNOWN;
+  }
+
   /** Runs the actions already submitted, drops timers and ignores later submissions. */
   void close();
 }

@@ -2,6 +2,10 @@ package dev.gtflow.protocol.system;
 
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.env.ThreadSample;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
+import java.lang.management.ThreadMXBean;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -65,6 +69,20 @@ final class ExecutorLoop implements EventLoop {
               + " was accessed on thread "
               + Thread.currentThread().getName());
     }
+  }
+
+  @Override
+  @SuppressWarnings("deprecation") // Thread.threadId needs Java 19.
+  public ThreadSample sampleThread() {
+    Thread target = thread;
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    // Without a stack trace, this needs no safepoint.
+    ThreadInfo info = target == null ? null : threads.getThreadInfo(target.getId());
+    return info == null
+        ? ThreadSample.UNKNOWN
+        : new ThreadSample(
+            threads.getThreadCpuTime(info.getThreadId()),
+            info.getThreadState() != Thread.State.RUNNABLE || info.isInNative());
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.gtflow.protocol.transport.SocketNetwork;
 import dev.gtflow.protocol.transport.Sockets;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -164,6 +165,16 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public int sampleStealPercent() {
     return stealMeter.samplePercent(System.nanoTime());
+  }
+
+  @Override
+  public long getCollectorPauseNanos() {
+    // ZGC and Shenandoah report their concurrent phases as "Cycles".
+    return TimeUnit.MILLISECONDS.toNanos(
+        ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .filter(collector -> !collector.getName().endsWith("Cycles"))
+            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+            .sum());
   }
 
   @Override

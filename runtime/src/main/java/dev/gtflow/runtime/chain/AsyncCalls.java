@@ -37,6 +37,7 @@ final class AsyncCalls implements AsyncOperator.Scheduler, Bounded {
   /** Applies to the pending records, and separately to the results that wait for earlier ones. */
   private static final long MAX_BYTES = 16 << 20;
 
+  private static final long SLOW_CALL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final class PendingCall implements CallAttempts.Call {
@@ -172,7 +173,7 @@ final class AsyncCalls implements AsyncOperator.Scheduler, Bounded {
     unstarted.add(call);
     callCountsByTime.merge(timeMillis, 1, Integer::sum);
     recordBytes += record.length;
-    pendingCount = pending.size();
+    publishQueue();
   }
 
   @Override
@@ -235,6 +236,12 @@ final class AsyncCalls implements AsyncOperator.Scheduler, Bounded {
   /** Returns for how long the oldest call has been pending, or 0. */
   long getWaitNanos() {
     return pending.isEmpty() ? 0 : port.nowNanos() - getOldestCall().addedNanos;
+  }
+
+  /** Returns whether the service limits this stage, which a few quick calls do not. */
+  boolean isWaitingForService() {
+    return attempts.getInFlightCount() > 0
+        && (!attempts.hasFreeSlot() || !hasCapacity() || getWaitNanos() >= SLOW_CALL_NANOS);
   }
 
   Optional<String> findStallCause() {
@@ -318,7 +325,14 @@ final class AsyncCalls implements AsyncOperator.Scheduler, Bounded {
         call.timeMillis, (time, count) -> count == 1 ? null : count - 1);
     recordBytes -= call.record.length;
     heldResultBytes -= call.resultBytes;
+    publishQueue();
+  }
+
+  private void publishQueue() {
     pendingCount = pending.size();
+    runner
+        .getMeter()
+        .setWaitStartNanos(pending.isEmpty() ? WaitTracker.NO_WAIT : getOldestCall().addedNanos);
   }
 
   private PendingCall getOldestCall() {

@@ -92,6 +92,10 @@ public final class ChainCalls {
     return stages.stream().mapToLong(AsyncCalls::getWaitNanos).max().orElse(0);
   }
 
+  public boolean isWaitingForService() {
+    return !stages.isEmpty() && stages.stream().anyMatch(AsyncCalls::isWaitingForService);
+  }
+
   /** Names the last stage that waits for its service, since it blocks those before it. */
   public Optional<String> findStallCause() {
     Optional<String> cause = Optional.empty();

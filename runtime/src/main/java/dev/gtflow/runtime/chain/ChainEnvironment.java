@@ -62,6 +62,10 @@ public interface ChainEnvironment {
     throw new UnsupportedOperationException("this environment runs no mapAsync stage");
   }
 
+  default StageProfiler createProfiler(ChainPlan chain) {
+    return new StageProfiler(chain.stages(), this::nowNanos);
+  }
+
   default ClusterClock getClock() {
     return this::getCurrentTimeMillis;
   }

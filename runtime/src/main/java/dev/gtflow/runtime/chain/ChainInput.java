@@ -35,6 +35,7 @@ public final class ChainInput {
   private final BooleanSupplier hasOutputCapacity;
   private final Decoder decoder = new Decoder();
   private final StepSizer stepSizer = new StepSizer();
+  private final StageProfiler.EntryPoint entryPoint;
   private long usedReserveBytes;
 
   /** Grows from one record, because nothing is known about the output of a record at first. */
@@ -56,6 +57,7 @@ public final class ChainInput {
     this.codec = codec;
     isText = ((Codec<?>) codec).equals(Codecs.TEXT);
     this.target = target;
+    entryPoint = invocation.profiler.createEntryPoint(stageName);
     this.hasOutputCapacity = hasOutputCapacity;
   }
 
@@ -92,7 +94,10 @@ public final class ChainInput {
       long previousBytes = store.getUsedBytes();
 
       RecordCursor.prefetchBytes(batch, position, Math.min(end - position, sliceBytes));
+      long previousCount = invocation.processedRecordCount;
+      entryPoint.beginWork(invocation.sliceTimeMillis);
       position = isText ? processLines(batch, position, end) : processSlice(batch, position, end);
+      entryPoint.endWork(invocation.processedRecordCount - previousCount);
       sliceBytes = Math.min(MAX_SLICE_BYTES, 2 * Math.max(sliceBytes, position - offset));
       usedReserveBytes =
           store.getNodeMemory().isShareExhausted()

@@ -9,6 +9,7 @@ import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.codec.Utf8;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.protocol.range.HashRange;
+import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.runtime.state.KeyedStore;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +25,7 @@ final class Invocation {
   final HashRange hashRange;
   final KeySampler keySampler = new KeySampler();
   final HashSampler hashSampler;
+  final StageProfiler profiler;
 
   /** The keys of the batch that a keyed stage on the call stack is processing, if any. */
   private Object @Nullable [] activeKeys;
@@ -59,10 +61,11 @@ final class Invocation {
 
   private boolean isInputRegrouped;
 
-  Invocation(KeyedStore store, int partition, HashRange hashRange) {
+  Invocation(KeyedStore store, int partition, RangeMap ownMap, StageProfiler profiler) {
+    this.profiler = profiler;
     this.store = store;
     this.partition = partition;
-    this.hashRange = hashRange;
+    hashRange = ownMap.getRange(partition);
     hashSampler = new HashSampler(hashRange);
     store.setStringKeySource(this::findStringKey);
   }

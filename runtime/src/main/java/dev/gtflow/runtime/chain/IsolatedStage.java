@@ -7,7 +7,7 @@ import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.internal.plan.StageCode;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.MetricCounter;
-import dev.gtflow.protocol.range.HashRange;
+import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.StateMemory;
 import java.util.List;
@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  */
 public final class IsolatedStage {
   private final StageCode code;
-  private final Invocation invocation = new Invocation(createStore(0), 0, HashRange.FULL);
+  private final Invocation invocation;
   private final StageRunner runner;
   private final List<Emitter<Object>> inputs;
 
@@ -27,6 +27,9 @@ public final class IsolatedStage {
   public IsolatedStage(
       Stage stage, StageCode code, List<Emitter<Object>> outputs, long startMillis) {
     this.code = code;
+    invocation =
+        new Invocation(
+            createStore(0), 0, RangeMap.createEqual(1), new StageProfiler(List.of(stage), () -> 0));
     invocation.sliceTimeMillis = startMillis;
     runner = new StageRunner(stage, code, invocation, new VirtualEnvironment(), outputs);
     // The table of a broadcast join has no key selector.

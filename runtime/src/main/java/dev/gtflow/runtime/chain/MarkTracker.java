@@ -324,6 +324,7 @@ final class MarkTracker {
       }
       vertex.inputMillis = computeInputMillis(vertex, slowestProducers);
       raiseFinalTime(vertex, vertex.inputMillis);
+      vertex.runner.updateEventTimeWait(vertex.inputMillis);
       boolean hasDueTimer = vertex.runner.hasEventTimer(vertex.inputMillis);
       vertex.outputMillis =
           vertex.delayMark(hasDueTimer ? getTimerOutputMillis(vertex) : vertex.inputMillis);

@@ -109,7 +109,7 @@ public final class OperatorChain {
     this.environment = environment;
     chain = plan.findChain(groupId).orElseThrow();
     RangeMap ownMap = environment.getRangeMap(chain);
-    invocation = new Invocation(store, partition, ownMap.getRange(partition));
+    invocation = new Invocation(store, partition, ownMap, environment.createProfiler(chain));
     rangeIndex = new RangeLookup(ownMap).selectIndex((int) invocation.hashRange.start());
     dependencies = new StageDependencies(chain);
     leakDetector = new LeakDetector(environment::nowNanos);

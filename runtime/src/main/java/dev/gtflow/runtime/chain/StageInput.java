@@ -28,6 +28,8 @@ final class StageInput implements BufferedEmitter {
   private final @Nullable Codec<Object> keyCodec;
 
   private final boolean hasStringKeys;
+  private final StageProfiler profiler;
+  private final int stageIndex;
 
   /** Replaced at each flush: under G1, each store into an old array would take a memory fence. */
   private Object[] records = new Object[MIN_CAPACITY];
@@ -43,6 +45,8 @@ final class StageInput implements BufferedEmitter {
     this.stageName = stageName;
     this.invocation = invocation;
     this.operator = operator;
+    profiler = invocation.profiler;
+    stageIndex = profiler.getStageIndex(stageName);
     keyCodec = code.keyCodec();
     hasStringKeys = Codecs.STRING.equals((Codec<?>) keyCodec);
     keySelector = keyCodec == null ? null : code.keySelectors().get(inputIndex);
@@ -65,7 +69,10 @@ final class StageInput implements BufferedEmitter {
           invocation.requireActiveKey(key, Objects.requireNonNull(keyCodec));
         }
       }
+      // The record is no argument of these rare calls, so it need not escape.
+      int outerIndex = enterStage(1);
       operator.process(record);
+      leaveStage(outerIndex);
     } catch (Exception | Error e) {
       throw invocation.recordFailure(stageName, record, e);
     }
@@ -78,13 +85,25 @@ final class StageInput implements BufferedEmitter {
       return;
     }
     recordCount = 0;
+    int outerIndex = enterStage(count);
     KeyPrefetcher prefetcher = invocation.store.getPrefetcher();
     Object[] keys = extractKeys(count, keySelector, keyCodec, prefetcher);
     prefetcher.prefetchRows(count);
     processRecords(keys, keyCodec, prefetcher);
+    leaveStage(outerIndex);
 
     // Records may be views that keep their whole input batch in memory.
     records = new Object[Math.min(KeyPrefetcher.BATCH_SIZE, MIN_CAPACITY + 2 * count)];
+  }
+
+  private int enterStage(int count) {
+    return profiler.isSampling ? profiler.enterStage(stageIndex, count) : StageProfiler.NOT_SAMPLED;
+  }
+
+  private void leaveStage(int outerIndex) {
+    if (outerIndex != StageProfiler.NOT_SAMPLED) {
+      profiler.leaveStage(outerIndex);
+    }
   }
 
   private void growOrFlush() {

@@ -54,6 +54,8 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
   private final List<Emitter<Object>> outputs;
   private final @Nullable DeadLetterGuard guard;
   private final StageTimers timers;
+  private final StageMeter meter;
+  private final StageProfiler.EntryPoint callbacks;
   private final @Nullable KeyedTimer defaultTimer;
   private final Map<String, LongSupplier> recordCountsByName = new LinkedHashMap<>();
   private final @Nullable TimerColumn resumptions;
@@ -87,6 +89,8 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
     this.outputs = outputs;
     guard = DeadLetterGuard.createIfDeclared(stage, invocation.store, outputs);
     timers = new StageTimers(environment);
+    meter = invocation.profiler.getMeters().get(invocation.profiler.getStageIndex(stage.name()));
+    callbacks = invocation.profiler.createEntryPoint(stage.name());
     eventTimers =
         stage.kind().usesEventTime()
             ? invocation.store.createTimers(StateNames.ofTimers(stage))
@@ -160,6 +164,17 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
 
   StageTimers getTimers() {
     return timers;
+  }
+
+  StageMeter getMeter() {
+    return meter;
+  }
+
+  /** Publishes since when the events and timers before {@code inputMillis} have been due. */
+  void updateEventTimeWait(long inputMillis) {
+    if (eventTimers != null) {
+      meter.updateEventTime(inputMillis, eventTimers.getNextDeadline(), environment.nowNanos());
+    }
   }
 
   Map<String, LongSupplier> getRecordCounts() {
@@ -434,6 +449,7 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
 
   /** Runs {@code callback} as an invocation for the selected key. */
   void runCallback(Runnable callback) {
+    callbacks.beginWork(invocation.sliceTimeMillis);
     Object key = decodeKey();
     invocation.activateKeys(new Object[] {key}, Objects.requireNonNull(code.keyCodec()));
     try {
@@ -443,6 +459,7 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
     }
     keySenders.forEach(KeySenders::clearIfUnused);
     invocation.deactivateKeys();
+    callbacks.endWork(1);
     invocation.throwIfFailed();
   }
 

@@ -137,6 +137,15 @@ public final class OutboundChannel implements CheckpointParticipant {
     return openBatchBytes >= getLimitBytes() / 4;
   }
 
+  /** Returns whether most of the retained output waits for this task's own checkpoints. */
+  public boolean isMostlyUncommitted() {
+    long uncommittedBytes = 0;
+    for (Link link : links) {
+      uncommittedBytes += link.getBuffer().getEnd() - link.sender().getReleased();
+    }
+    return 2 * uncommittedBytes > retainedBytes;
+  }
+
   public long getRetainedBytes() {
     return retainedBytes;
   }

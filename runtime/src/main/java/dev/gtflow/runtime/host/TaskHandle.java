@@ -138,10 +138,16 @@ final class TaskHandle {
 
   /** Returns nothing unless the task runs, since its state may be incomplete. */
   Optional<TaskLoad> sampleLoad() {
-    return isStopped()
-        ? Optional.empty()
-        : getMonitor()
-            .sampleLoad(services.getMainLoop().nowNanos(), mailbox.getTickIntervalNanos());
+    if (isStopped()) {
+      return Optional.empty();
+    }
+    long nowNanos = services.getMainLoop().nowNanos();
+    getMonitor()
+        .sampleTime(
+            nowNanos,
+            task.getLoop().sampleThread(),
+            services.environment().getCollectorPauseNanos());
+    return getMonitor().sampleLoad(nowNanos, mailbox.getTickIntervalNanos());
   }
 
   boolean isStopped() {

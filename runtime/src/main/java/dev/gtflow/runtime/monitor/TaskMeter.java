@@ -15,7 +15,7 @@ public final class TaskMeter {
 
   private static final int SMOOTHING_SAMPLE_COUNT = 4;
 
-  private volatile long busyNanos;
+  private final TimeAccount time;
   private volatile long stateBytes;
   private volatile CommitTiming commitTiming = CommitTiming.NONE;
 
@@ -33,12 +33,15 @@ public final class TaskMeter {
 
   TaskMeter(long startNanos) {
     sampleNanos = startNanos;
+    time = new TimeAccount(startNanos);
   }
 
-  /** Called on the task's loop, after it has worked for {@code workNanos}. */
-  public void recordWork(long workNanos, long pinnedStateBytes, CommitTiming timing) {
-    long totalNanos = busyNanos + workNanos;
-    busyNanos = totalNanos;
+  TimeAccount getTime() {
+    return time;
+  }
+
+  /** Called on the task's loop, after it has worked. */
+  public void recordWork(long pinnedStateBytes, CommitTiming timing) {
     stateBytes = pinnedStateBytes;
     if (timing.lastEndNanos() != commitTiming.lastEndNanos()) {
       longestCommitNanos.accumulateAndGet(timing.lastDurationNanos(), Math::max);
@@ -71,7 +74,7 @@ public final class TaskMeter {
   TaskLoad takeSample(
       TaskId task, long epoch, long nowNanos, long intervalNanos, boolean isStalled) {
     double periodNanos = (double) Math.max(1, nowNanos - sampleNanos);
-    long totalBusyNanos = busyNanos;
+    long totalBusyNanos = time.getBusyNanos(nowNanos);
     busyShare +=
         (Math.min(1, (double) (totalBusyNanos - sampledBusyNanos) / periodNanos) - busyShare)
             / SMOOTHING_SAMPLE_COUNT;

@@ -1,11 +1,17 @@
 package dev.gtflow.runtime.monitor;
 
+import static dev.gtflow.runtime.chain.WaitTracker.NO_WAIT;
+
 import dev.gtflow.api.internal.plan.ChainPlan;
+import dev.gtflow.protocol.admin.Activity;
 import dev.gtflow.protocol.admin.EventTimeProgress;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.admin.StageState;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskLoad;
+import dev.gtflow.protocol.env.ThreadSample;
+import dev.gtflow.runtime.chain.StageMeter;
+import dev.gtflow.runtime.chain.WaitTracker;
 import dev.gtflow.runtime.guard.JobThread;
 import dev.gtflow.runtime.spec.TaskSpec;
 import java.util.List;
@@ -40,19 +46,21 @@ public final class TaskMonitor {
       long queuedInputBytes,
       long retainedOutputBytes,
       long checkpointCount,
-      long oldestChangeNanos) {}
+      long oldestChangeNanos,
+      long oldestInputNanos) {}
 
   private final TaskSpec spec;
   private final long startNanos;
   private final TaskMeter meter;
   private volatile Progress progress =
-      new Progress(TaskState.RESTORING, Optional.empty(), 0, 0, 0, 0, TaskMonitor.NO_CHANGE);
+      new Progress(TaskState.RESTORING, Optional.empty(), 0, 0, 0, 0, NO_CHANGE, NO_WAIT);
   private final ProducerLags producerLags = new ProducerLags();
   private volatile Supplier<List<RecordCount>> recordCounts = List::of;
   private volatile Supplier<List<StageState>> stageStates = List::of;
   private volatile Supplier<List<EventTimeProgress>> eventTimeProgress = List::of;
   private volatile Supplier<List<String>> hotKeys = List::of;
   private volatile Supplier<List<Long>> hashQuantiles = List::of;
+  private volatile StageSampler stageSampler = new StageSampler(List.of(), 0);
   private volatile long readStartNanos = NOT_READING;
   private volatile long userCodeStartNanos = NOT_IN_USER_CODE;
 
@@ -68,6 +76,10 @@ public final class TaskMonitor {
     return meter;
   }
 
+  public TimeAccount getTime() {
+    return meter.getTime();
+  }
+
   public long getStartNanos() {
     return startNanos;
   }
@@ -78,7 +90,7 @@ public final class TaskMonitor {
 
   /** Precedes the first call of job code after a restore, which may never return. */
   public void publishState(TaskState state) {
-    publish(new Progress(state, progress.stallCause(), 0, 0, 0, 0, NO_CHANGE));
+    publish(new Progress(state, progress.stallCause(), 0, 0, 0, 0, NO_CHANGE, NO_WAIT));
   }
 
   public ProducerLags getProducerLags() {
@@ -96,6 +108,12 @@ public final class TaskMonitor {
     this.eventTimeProgress = eventTimeProgress;
     this.hotKeys = hotKeys;
     hashQuantiles = List::of;
+    stageSampler = new StageSampler(List.of(), 0);
+  }
+
+  /** Adds the meters of a new chain, which the next {@link #setSources} drops. */
+  public void setStageMeters(List<StageMeter> meters, long nowNanos) {
+    stageSampler = new StageSampler(meters, nowNanos);
   }
 
   /** Adds a thread-safe source, which the next {@link #setSources} drops. */
@@ -106,6 +124,7 @@ public final class TaskMonitor {
   public void enterUserCode(long nowNanos, BooleanSupplier isStopped) {
     JobThread.enterTaskCode(spec.id(), isStopped);
     userCodeStartNanos = nowNanos;
+    getTime().setActivity(Activity.COMPUTE, nowNanos);
   }
 
   public void leaveUserCode() {
@@ -116,6 +135,7 @@ public final class TaskMonitor {
   /** The time of a blocking read of stored state does not count as that of job code. */
   public void beginStateRead(long nowNanos) {
     readStartNanos = nowNanos;
+    getTime().setActivity(Activity.STATE, /* isThreadBusy= */ true, nowNanos);
   }
 
   public void endStateRead(long nowNanos) {
@@ -124,6 +144,7 @@ public final class TaskMonitor {
       userCodeStartNanos = entryNanos + nowNanos - readStartNanos;
     }
     readStartNanos = NOT_READING;
+    getTime().setActivity(Activity.COMPUTE, nowNanos);
   }
 
   public long getUserCodeNanos(long nowNanos) {
@@ -132,6 +153,12 @@ public final class TaskMonitor {
     return entryNanos == NOT_IN_USER_CODE
         ? 0
         : Math.max(0, Math.min(nowNanos, readNanos) - entryNanos);
+  }
+
+  /** Updates the recent time shares and stage loads. Main loop only. */
+  public void sampleTime(long nowNanos, ThreadSample thread, long collectorPauseNanos) {
+    getTime().takeSample(nowNanos, thread, collectorPauseNanos);
+    stageSampler.takeSample(nowNanos);
   }
 
   public Optional<TaskLoad> sampleLoad(long nowNanos, long intervalNanos) {
@@ -174,7 +201,10 @@ public final class TaskMonitor {
         eventTimeProgress.get(),
         commitLagMillis,
         meter.getInputLagMillis(nowNanos),
+        WaitTracker.computeWaitMillis(current.oldestInputNanos(), nowNanos),
         meter.getBusyPermille(),
+        getTime().getShares(),
+        stageSampler.listLoads(nowNanos),
         meter.getBusyPermille() > HEAVY_PERMILLE ? hotKeys.get() : List.of(),
         meter.getBusyPermille() > IDLE_PERMILLE ? hashQuantiles.get() : List.of(),
         producerLags.listProducers(

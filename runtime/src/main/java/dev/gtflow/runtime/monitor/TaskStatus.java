@@ -3,7 +3,9 @@ package dev.gtflow.runtime.monitor;
 import dev.gtflow.protocol.admin.EventTimeProgress;
 import dev.gtflow.protocol.admin.LaggingProducer;
 import dev.gtflow.protocol.admin.RecordCount;
+import dev.gtflow.protocol.admin.StageLoad;
 import dev.gtflow.protocol.admin.StageState;
+import dev.gtflow.protocol.admin.TimeShares;
 import dev.gtflow.protocol.cluster.TaskId;
 import java.util.List;
 import java.util.Optional;
@@ -18,7 +20,8 @@ import java.util.Optional;
  * @param checkpointCount entries made durable in this epoch
  * @param lagMillis age of the oldest change that is not yet durable, or 0
  * @param inputLagMillis how long input has waited at its producers without an acknowledgment
- * @param busyPermille the share of the time that its thread works
+ * @param queueLagMillis how long the oldest received input has waited for processing
+ * @param busyPermille the share of the time that its thread computes, or blocks in a call or read
  * @param hotKeys its most frequent keys with their shares, if it is nearly always busy
  * @param hashQuantiles ascending routing hashes at equal steps of its load, unless it is idle
  */
@@ -36,7 +39,22 @@ public record TaskStatus(
     List<EventTimeProgress> eventTimeProgress,
     long lagMillis,
     long inputLagMillis,
+    long queueLagMillis,
     int busyPermille,
+    TimeShares time,
+    List<StageLoad> stageLoads,
     List<String> hotKeys,
     List<Long> hashQuantiles,
-    List<LaggingProducer> laggingProducers) {}
+    List<LaggingProducer> laggingProducers) {
+  /** Returns the longest wait before the stages: at producers, in queues or for a commit. */
+  public long computeSharedLagMillis() {
+    return Math.max(lagMillis, Math.max(inputLagMillis, queueLagMillis));
+  }
+
+  /** Like {@link #computeSharedLagMillis}, but includes the due work inside operators. */
+  public long computeTotalLagMillis() {
+    return stageLoads.stream()
+        .mapToLong(StageLoad::lagMillis)
+        .reduce(computeSharedLagMillis(), Math::max);
+  }
+}

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
 import dev.gtflow.runtime.chain.KeySenders;
+import dev.gtflow.runtime.chain.WaitTracker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -25,6 +26,7 @@ final class BatchQueue implements InputQueue {
   private record Batch(int senderPartition, Bytes records, ProgressListener listener) {}
 
   private final Deque<Batch> batches = new ArrayDeque<>();
+  private final WaitTracker waits = new WaitTracker();
 
   /** By sender, in the order of their turns. Empty whenever {@link #batches} is. */
   private final Map<String, Deque<Batch>> deferredBatches = new LinkedHashMap<>();
@@ -34,6 +36,7 @@ final class BatchQueue implements InputQueue {
 
   private int consumedBytes;
   private long queuedBytes;
+  private long submittedBytes;
   private @Nullable IntConsumer senderListener;
   private ObjIntConsumer<Bytes> processedListener = (records, recordCount) -> {};
 
@@ -48,6 +51,7 @@ final class BatchQueue implements InputQueue {
     }
     batches.add(new Batch(senderPartition, batch, listener));
     queuedBytes += batch.length();
+    submittedBytes += batch.length();
   }
 
   @Override
@@ -82,6 +86,11 @@ final class BatchQueue implements InputQueue {
     headRecords = Bytes.EMPTY;
     consumedBytes = 0;
     queuedBytes = 0;
+  }
+
+  /** Returns when the oldest queued records arrived, if it is called after each submission. */
+  long updateWait(long nowNanos) {
+    return waits.updateWait(submittedBytes - queuedBytes, submittedBytes - 1, nowNanos);
   }
 
   boolean isEmpty() {

@@ -3,6 +3,7 @@ package dev.gtflow.runtime.task;
 import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.plan.LoadedJob;
+import dev.gtflow.protocol.admin.Activity;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.admin.StageState;
 import dev.gtflow.protocol.cluster.LogId;
@@ -156,6 +157,7 @@ public final class ChainDriver implements TaskComponent {
         chain::getEventTimeProgress,
         chain.getKeyStatistics()::describeHotKeys);
     monitor.setHashQuantiles(chain.getKeyStatistics()::listHashQuantiles);
+    monitor.setStageMeters(ports.getStageMeters(), loop.nowNanos());
   }
 
   /** Describes the stages that declare keyed state. Any thread may call this. */
@@ -180,6 +182,24 @@ public final class ChainDriver implements TaskComponent {
 
   boolean hasDeferredWork() {
     return chain.hasResumptions() || selector.getBacklogBytes() > 0;
+  }
+
+  /** Returns what the chain does or waits for until the next action of its loop. */
+  Activity findActivity() {
+    if (isContinuationScheduled) {
+      return Activity.COMPUTE;
+    }
+    if (store.isCheckpointNeeded()) {
+      return Activity.COMMIT;
+    }
+    if (isBlockedByState()) {
+      return Activity.STATE;
+    }
+    // A full output also holds up the results of calls.
+    Activity outputWait = ports.findOutputWait();
+    return outputWait == Activity.IDLE && chain.getCalls().isWaitingForService()
+        ? Activity.CALL
+        : outputWait;
   }
 
   /** Works until nothing is ready or the time slice ends, and arranges to be called again. */

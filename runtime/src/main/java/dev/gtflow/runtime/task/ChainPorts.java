@@ -3,6 +3,7 @@ package dev.gtflow.runtime.task;
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.operator.MetricCounter;
+import dev.gtflow.protocol.admin.Activity;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.env.ClusterClock;
 import dev.gtflow.protocol.env.Environment;
@@ -14,14 +15,19 @@ import dev.gtflow.runtime.chain.CallPort;
 import dev.gtflow.runtime.chain.ChainEnvironment;
 import dev.gtflow.runtime.chain.ChainOutput;
 import dev.gtflow.runtime.chain.SinkAnnotator;
+import dev.gtflow.runtime.chain.StageMeter;
+import dev.gtflow.runtime.chain.StageProfiler;
+import dev.gtflow.runtime.chain.WaitTracker;
 import dev.gtflow.runtime.channel.ChannelContext;
 import dev.gtflow.runtime.channel.InboundChannel;
 import dev.gtflow.runtime.channel.OutboundChannel;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.runtime.spec.TaskSpec;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +44,11 @@ final class ChainPorts implements ChainEnvironment {
   private final InputWatermark watermark;
   private final ChannelContext context;
   private final Map<String, SourceQueue> sourceQueues = new HashMap<>();
+
+  private final List<SinkOutput> sinkOutputs = new ArrayList<>();
+
+  /** Has no stages until the chain is created. */
+  private StageProfiler profiler = new StageProfiler(List.of(), this::nowNanos);
 
   /** Has the latest layouts. */
   private JobInfo job;
@@ -80,6 +91,43 @@ final class ChainPorts implements ChainEnvironment {
     return total;
   }
 
+  /** Returns when the oldest queued input arrived, or {@link WaitTracker#NO_WAIT}. */
+  long updateQueueWait(long nowNanos) {
+    long waitStartNanos = WaitTracker.NO_WAIT;
+    for (BatchQueue queue : queues.values()) {
+      waitStartNanos = Math.min(waitStartNanos, queue.updateWait(nowNanos));
+    }
+    return waitStartNanos;
+  }
+
+  /** Returns what a full channel or sink waits for, or {@code IDLE} if none is full. */
+  Activity findOutputWait() {
+    for (OutboundChannel channel : channels.getOutboundChannels()) {
+      if (!channel.hasCapacity()) {
+        return channel.isMostlyUncommitted() ? Activity.COMMIT : Activity.BACKPRESSURE;
+      }
+    }
+    for (SinkWriter writer : sinkWriters.values()) {
+      if (!writer.hasCapacity()) {
+        return Activity.COMMIT;
+      }
+    }
+    return Activity.IDLE;
+  }
+
+  List<StageMeter> getStageMeters() {
+    return profiler.getMeters();
+  }
+
+  /** Updates the stages' meters with the work since the last call. */
+  void publishStageTotals() {
+    for (SinkOutput sink : sinkOutputs) {
+      profiler.addRecords(sink.stageIndex, sink.recordCount);
+      sink.recordCount = 0;
+    }
+    profiler.publishTotals();
+  }
+
   JobInfo getJobWithLayouts() {
     return job;
   }
@@ -111,7 +159,18 @@ final class ChainPorts implements ChainEnvironment {
 
   @Override
   public ChainOutput getSinkOutput(String sinkName) {
-    return new SinkOutput(sinkWriters.getOrDefault(sinkName, new MissingSink(sinkName)));
+    SinkOutput output =
+        new SinkOutput(
+            sinkWriters.getOrDefault(sinkName, new MissingSink(sinkName)),
+            profiler.getStageIndex(sinkName));
+    sinkOutputs.add(output);
+    return output;
+  }
+
+  @Override
+  public StageProfiler createProfiler(ChainPlan chain) {
+    profiler = ChainEnvironment.super.createProfiler(chain);
+    return profiler;
   }
 
   @Override
@@ -239,9 +298,19 @@ final class ChainPorts implements ChainEnvironment {
     }
   }
 
-  private record SinkOutput(SinkWriter writer) implements ChainOutput {
+  private static final class SinkOutput implements ChainOutput {
+    final SinkWriter writer;
+    final int stageIndex;
+    long recordCount;
+
+    SinkOutput(SinkWriter writer, int stageIndex) {
+      this.writer = writer;
+      this.stageIndex = stageIndex;
+    }
+
     @Override
     public void write(int partition, byte[] array, int offset, int length) {
+      recordCount++;
       writer.write(array, offset, length);
     }
 

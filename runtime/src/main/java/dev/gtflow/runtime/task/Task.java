@@ -3,6 +3,7 @@ package dev.gtflow.runtime.task;
 import static dev.gtflow.runtime.task.TaskLoop.awaitAll;
 
 import dev.gtflow.api.internal.plan.LoadedJob;
+import dev.gtflow.protocol.admin.Activity;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.TaskAssignment;
@@ -483,15 +484,14 @@ public final class Task implements TaskContext, ChannelContext {
     }
     if (commits != null && mayCommit()) {
       CommitScheduler scheduler = commits;
-      long startNanos = loop.nowNanos();
       runUserCode(() -> processAndCommit(scheduler));
+      ports.publishStageTotals();
       monitor
           .getMeter()
-          .recordWork(
-              loop.nowNanos() - startNanos,
-              chain == null ? 0 : chain.getStore().getPinnedBytes(),
-              scheduler.getTiming());
+          .recordWork(chain == null ? 0 : chain.getStore().getPinnedBytes(), scheduler.getTiming());
     }
+    long nowNanos = loop.nowNanos();
+    monitor.getTime().setActivity(findActivity(), nowNanos);
     monitor.publish(
         new TaskMonitor.Progress(
             getState(),
@@ -500,7 +500,17 @@ public final class Task implements TaskContext, ChannelContext {
             ports.getQueuedBytes() + (chain == null ? 0 : chain.getInputs().getBacklogBytes()),
             channels.getRetainedBytes(),
             commits == null || !spec.isCheckpointed() ? 0 : commits.getCommitCount(),
-            commits == null ? TaskMonitor.NO_CHANGE : commits.getOldestChangeNanos()));
+            commits == null ? TaskMonitor.NO_CHANGE : commits.getOldestChangeNanos(),
+            ports.updateQueueWait(nowNanos)));
+  }
+
+  private Activity findActivity() {
+    if (commits == null || !isProcessing()) {
+      return getState() == TaskState.RESTORING ? Activity.STATE : Activity.IDLE;
+    }
+    Activity activity = chain == null ? Activity.IDLE : chain.findActivity();
+    // Senders and producers wait for acknowledgments, so a slow commit also empties the queues.
+    return activity == Activity.IDLE && commits.isCommitInFlight() ? Activity.COMMIT : activity;
   }
 
   private void processAndCommit(CommitScheduler scheduler) {

@@ -2,6 +2,7 @@ package dev.gtflow.runtime.task;
 
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.env.ThreadSample;
 import dev.gtflow.runtime.guard.HeapReserve;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -72,6 +73,11 @@ public final class TaskLoop implements EventLoop {
   @Override
   public void checkCurrentThread() {
     loop.checkCurrentThread();
+  }
+
+  @Override
+  public ThreadSample sampleThread() {
+    return loop.sampleThread();
   }
 
   @Override

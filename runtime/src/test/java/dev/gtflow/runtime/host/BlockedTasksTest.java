@@ -18,6 +18,7 @@ import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.chain.WaitTracker;
 import dev.gtflow.runtime.monitor.TaskMonitor;
 import dev.gtflow.runtime.monitor.TaskState;
 import dev.gtflow.runtime.node.NodeServices;
@@ -116,7 +117,8 @@ class BlockedTasksTest {
             null);
     TaskMonitor monitor = handle.getMonitor();
     monitor.publish(
-        new TaskMonitor.Progress(state, Optional.empty(), 0, 0, 0, 0, TaskMonitor.NO_CHANGE));
+        new TaskMonitor.Progress(
+            state, Optional.empty(), 0, 0, 0, 0, TaskMonitor.NO_CHANGE, WaitTracker.NO_WAIT));
     replacedEpochs.clear();
 
     monitor.enterUserCode(services.getMainLoop().nowNanos(), () -> false);

@@ -1,6 +1,7 @@
 package dev.gtflow.server.artifact;
 
 import dev.gtflow.protocol.admin.Retries;
+import dev.gtflow.protocol.admin.TimeShares;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.net.RequestException;
@@ -77,6 +78,9 @@ final class ArtifactLog {
         0,
         0,
         0,
+        0,
+        TimeShares.NONE,
+        List.of(),
         List.of(),
         List.of(),
         List.of());

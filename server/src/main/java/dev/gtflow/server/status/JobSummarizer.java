@@ -291,6 +291,6 @@ final class JobSummarizer {
         status.processedRecordCount(),
         status.queuedInputBytes(),
         status.retainedOutputBytes(),
-        Math.max(status.lagMillis(), status.inputLagMillis()));
+        status.computeTotalLagMillis());
   }
 }
