@@ -2,6 +2,7 @@ package dev.gtflow.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gtflow.client.SinkBatch;
 import dev.gtflow.simulation.jobs.GeneratedInput;
 import dev.gtflow.simulation.jobs.GeneratedJob;
 import dev.gtflow.simulation.jobs.GeneratedJob.SinkModel;
@@ -10,10 +11,12 @@ import dev.gtflow.simulation.jobs.KeyModel;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Compares each record of a {@link GeneratedJob} with its key's model, when it is first read. */
@@ -51,7 +54,26 @@ final class GeneratedJobHistory implements JobHistory {
 
   @Override
   public SinkRead startRead(String sinkName) {
-    return getCheck(sinkName).records::addBatch;
+    SinkCheck check = getCheck(sinkName);
+    if (check.model.isExactlyOnce()) {
+      return check.records::addBatch;
+    }
+    Set<Item> readItems = new HashSet<>();
+    return new SinkRead() {
+      @Override
+      public void addBatch(SinkBatch batch) {
+        check.records.addBatch(batch);
+        readItems.addAll(batch.decode(Item.OUTPUT.codec()));
+      }
+
+      @Override
+      public Optional<String> findUnreadRecord() {
+        return check.records.getRecords().stream()
+            .filter(item -> !readItems.contains(item))
+            .findFirst()
+            .map(Item::toString);
+      }
+    };
   }
 
   @Override

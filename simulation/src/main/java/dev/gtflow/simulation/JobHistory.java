@@ -15,6 +15,11 @@ interface JobHistory {
     default OptionalLong countCoveredRecords() {
       return OptionalLong.empty();
     }
+
+    /** If the sink may repeat records, describes one that only other readers have seen. */
+    default Optional<String> findUnreadRecord() {
+      return Optional.empty();
+    }
   }
 
   String getJobName();

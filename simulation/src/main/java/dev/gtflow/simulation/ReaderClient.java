@@ -82,6 +82,10 @@ final class ReaderClient {
     return sink.read.countCoveredRecords().orElse(sink.recordCount);
   }
 
+  Optional<String> findUnreadRecord(String sinkName) {
+    return requireNonNull(statesBySink.get(sinkName)).read.findUnreadRecord();
+  }
+
   private void resetSink(String sinkName) {
     statesBySink.put(sinkName, new SinkState(sinkName, history.startRead(sinkName)));
   }

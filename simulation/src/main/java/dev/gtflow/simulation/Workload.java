@@ -331,6 +331,12 @@ final class Workload {
                 + history.getRecordCount(sink)
                 + " records that were read");
       }
+      finalReader
+          .findUnreadRecord(sink)
+          .ifPresent(
+              record -> {
+                throw new Violation(sink + " ends before " + record + " after a flush");
+              });
     }
     waitUntilClear(history::findMissingOutput, Duration.ZERO);
     return inputs.stream().mapToLong(ProducerInput::getLineCount).sum();
