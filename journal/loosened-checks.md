@@ -23,6 +23,11 @@ The seeds began at 8200000, each batch with `--faults` for its subject. With all
 One other of the 100 seeds with a forced slow disk failed: an idle period began during a server's removal, and required it to end within 30 s.
 Output was complete after 0.6 s, and the removal, for which no time is promised, after 84 s. That check was left as it is, so a large run may meet this.
 
+## A shard that exceeds the drawn memory budget
+
+Seed 44 with `--jobs GENERATED` failed because a server without tasks exceeded a budget of 256 KiB. It held one shard of 423 KB: a merged task had stored 1.7 MB of inherited state in one entry, which the default of 2 MiB allows.
+A journal must admit such a shard, or the log would never advance, and no real node has so small a budget. The check now allows one frame more, but only on a process that has received a frame above half of its budget.
+
 ## Two caveats of the guarantees
 
 - **Partial effects of an unacknowledged record.** The caveat was stale. 5ab8abec removed it, and `PartialRecordTest` checks the opposite.

@@ -64,8 +64,10 @@ final class NodeInvariants {
   private static void checkMemoryBudget(SimulatedNode node, ClusterShape shape) {
     MemoryBudget budget = node.getProcess().getMemoryBudget();
     long excessBytes = budget.getUsedBytes() - budget.getLimitBytes();
-    if (excessBytes > 0
-        && excessBytes > BOUND_EXCESS_BYTES * node.getNode().getTaskStatuses().size()) {
+    // An empty journal admits one shard of any size, which a drawn budget may be smaller than.
+    int frameBytes = node.getProcess().getMaxReceivedFrameBytes();
+    long shardBytes = frameBytes > budget.getLimitBytes() / 2 ? frameBytes : 0;
+    if (excessBytes > shardBytes + BOUND_EXCESS_BYTES * node.getNode().getTaskStatuses().size()) {
       throw new Violation(node + " exceeds its memory budget by " + excessBytes + " bytes");
     }
   }

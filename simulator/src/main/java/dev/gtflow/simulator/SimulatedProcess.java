@@ -127,6 +127,10 @@ public final class SimulatedProcess implements Environment {
     return disk;
   }
 
+  public int getMaxReceivedFrameBytes() {
+    return endpoint.getMaxReceivedFrameBytes();
+  }
+
   @Override
   public Network getNetwork() {
     return endpoint;
