@@ -31,7 +31,7 @@ About 3,000 single splits and merges, and those of several hundred repartitionin
 | Finding | State |
 |---|---|
 | After a merge from 4 to 2, two partition readers that started with `--since` got half of the records, without an error | Fixed; see [range-cursors.md](range-cursors.md) |
-| Three or more partition readers can reorder a key after repeated merges across their boundaries. They stop unequally often, so "once all have stopped" does not mean at the same partition | A [known issue](../docs/known-issues.md#lost-or-wrong-records). Automatic merges never cross those boundaries |
+| Three or more partition readers can reorder a key after repeated merges across their boundaries. They stop unequally often, so "once all have stopped" does not mean at the same partition | Fixed; see [range-cursors.md](range-cursors.md) |
 | A backup found no cut in two minutes while clients began about two single changes a second | Open for direct callers of `changeRange`. The automatic policy waits for backups |
 | `iceberg-source --between` from the year 1 also sends rows of earlier years, whose column holds the nearest value | Open, and not worth code |
 

@@ -19,19 +19,32 @@ Cursors of earlier releases need no conversion: they have begun nothing, so each
 
 ## Readers of single partitions
 
-Their numbers index the ranges at their start, and every other partition belongs to the reader of its first hash. That rule does not depend on what a reader has seen, so the readers together get each record once.
+Their numbers index the ranges at their start. A reader then reads every partition that overlaps those hashes, and drops other keys' records by the hash that the sink stores (`KeySelection`).
 
-| For a partition with keys of two readers | Verdict |
+The first design stored no hashes. It gave a partition to the reader of its first hash, and stopped the readers concerned before a mixed partition, and again where its keys returned. That kept the order of two readers,
+but three stop unequally often, so one could continue before another had read a key's earlier records ([history-check-ranges.md](history-check-ranges.md)). It also gave a new reader no order with earlier partitions, which automatic splits made common.
+
+| Sink | Its records' hashes | Cost |
+|---|---|---|
+| Behind a keyed stage | That of the active key | 4 bytes and one hash a record |
+| Behind a source and stateless stages | The source's key rule, on the present input record | The same, and finding the key again |
+| The lines of a source with a delimited key, such as the fleet's archive | The block names the field, and a reader of a part finds the key | None. Stored hashes would add 4 bytes to 42 |
+| Unordered | Derived from the offset | None |
+| Records of earlier releases, unfused sinks, and keys that only the producer has | None | Readers stop before such records in a later mixed partition, until they accept any order |
+
+| Rejected | Why |
 |---|---|
-| Filter its records by hash | Impossible in general: a producer may supply a key that the record does not contain, and the task then never has the hash |
-| Stop, and start new readers from one common cursor, as between generations | There is no common cut, since the readers' other ranges keep running |
-| Move the boundary for good | A reader that is offline may never see an empty mixed range before it is deleted, and the two would disagree |
-| Stop both before the partition, and again where its keys return. Each continues from the cursor in its error | Chosen. The stop is what keeps a key's order between two processes |
+| 16 bits of the hash | Boundaries are arbitrary, so the bucket at one would belong to both readers |
+| Hashes only in merged partitions | A reader that starts after a split, or one of more members than partitions, needs them in any |
+| Filtering on the server | It would decompress blocks on the task's thread. Readers of the present partitions fetch nothing extra |
+
+Two partitions that overlap each other and one interval have a common hash in it, so the frontier needs no clipping, and a cursor is valid for any part of its range.
+A shared partition can be trimmed only to the earliest of its readers, so `trim` takes several cursors.
+
+An unfused sink's partition follows from its sender's index, not from a hash. After a change of the senders' count, a key can thus move to another reader unnoticed. Carrying the hash in that channel would fix it.
 
 A cursor of the whole sink is marked as such. At first, one without a frontier was taken for an earlier release's reader of some partitions, whose numbers index the initial ranges.
 After a merge from 4 to 2, two readers that started with `--since` thus got half of the records, without an error. An independent check of the commands found that.
-
-A policy that never merges across the boundaries of the initial partitions would spare such readers every stop.
 
 ## Producers
 

@@ -109,8 +109,8 @@ check_mutation closed_parent_is_final_at_once SinkReadService \
   'private boolean isFinal;' 'private boolean isFinal = true;'
 check_mutation cursor_keeps_finished_partitions ReadPositions \
   'if (!isImplied) {' 'if (true) {'
-check_mutation mixed_partition_has_two_readers PartitionSelection \
-  'return selectedHashes.getValue((int) range.start());' 'return selectedHashes.hasValue(range, isSelected -> isSelected);'
+check_mutation mixed_partition_has_two_readers KeySelection \
+  'foreign.set(0, hashes.length);' ''
 check_mutation child_omits_bookmarks BookmarkPlugin \
   '.limit(1)' '.limit(0)'
 check_mutation sealed_range_with_records_is_deleted SealedTask \
@@ -256,18 +256,18 @@ check_mutation token_coverage_is_ignored ProducerSequence \
 
 # No seed's reader falls behind the retention, trims, or continues in a restored job.
 run_seeds() {
-  mvn -B -q -Dquick -pl simulation -am test -Dtest='RangeReaderTest,RangeLeftoverTest' -Dsurefire.failIfNoSpecifiedTests=false
+  mvn -B -q -Dquick -pl simulation -am test -Dtest='RangeReaderTest,RangeLeftoverTest,SinkKeyTest' -Dsurefire.failIfNoSpecifiedTests=false
 }
 check_mutation deleted_range_hides_a_gap ReadPositions \
   'offset != ReadRequest.EARLIEST && offset < deleted.endOffset()' 'false'
 check_mutation rewound_cursor_keeps_children Frontier \
   'if (!isBlocked) {' 'if (true) {'
 check_mutation trim_ignores_other_readers SinkTrimmer \
-  'ownership.isOwner(entry.getValue())' 'true'
+  '.min(Comparator' '.max(Comparator'
 check_mutation restored_cursor_trusts_empty_children RestoredCursors \
   'if (cursor.offsets().getOrDefault(task, 0L) > 0) {' 'if (true) {'
-check_mutation keys_change_readers_silently GenerationScan \
-  'if (isHandoff) {' 'if (false) {'
+check_mutation keys_change_readers_silently AsyncReader \
+  '&& !selection.acceptsDisorder()' '&& false'
 
 # Epochs and retransmissions hide these from a cluster's seeds.
 run_seeds() {

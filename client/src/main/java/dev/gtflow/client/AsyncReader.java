@@ -1,7 +1,6 @@
 package dev.gtflow.client;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.client.route.ClusterConnection;
@@ -13,11 +12,12 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.range.HashRange;
+import dev.gtflow.protocol.read.EncodedChunk;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.read.SinkChunk;
-import dev.gtflow.protocol.route.JobRoutes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
@@ -38,12 +38,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AsyncReader {
   private static final int POLL_MILLIS = 5_000;
-  private static final int PREFETCH_BYTES = 8 << 20;
-
-  private static final int SMALL_PREFETCH_BYTES = 192 << 10;
-  private static final int MAX_BULK_FETCH_COUNT = 8;
-  private static final long POLL_PERIOD_NANOS_PER_NODE = 250_000;
-  private static final long MAX_POLL_PERIOD_NANOS = MILLISECONDS.toNanos(150);
 
   private final EventLoop loop;
   private final RouteWatcher routes;
@@ -62,14 +56,16 @@ public final class AsyncReader {
   /** Those that a reader that does not follow has read to an end that was not final. */
   private final Map<TaskId, HashRange> abandonedRanges = new HashMap<>();
 
-  // Partitions that lag take turns to fetch whole blocks, which bounds memory.
-  private final Set<PartitionFetch> bulkPartitions = new HashSet<>();
-  private final Deque<PartitionFetch> laggingPartitions = new ArrayDeque<>();
+  private final FetchBudget budget = new FetchBudget();
+
+  /** The partitions whose first chunk the gate has refused. */
+  private final Set<PartitionFetch> heldPartitions = new LinkedHashSet<>();
 
   private final FirstOffsets firstOffsets;
 
   private JobEndpoints.@Nullable Endpoint sink;
   private PartitionSelection selection = PartitionSelection.ALL;
+  private ReadGate gate = ReadGate.OPEN;
   private ReaderOptions options;
   private ReadPositions positions;
   private ReadHistory history;
@@ -78,7 +74,6 @@ public final class AsyncReader {
   private @Nullable SinkConversion conversion;
   private int generationIndex;
   private long scannedRevision;
-  private boolean isBulkAllowed;
   private boolean mayFirstRequestWait = true;
   private boolean hasReturnedRecords;
   private boolean mayCompact;
@@ -88,7 +83,7 @@ public final class AsyncReader {
   public AsyncReader(
       ClusterConnection connection, String jobName, String sinkName, ReaderOptions options) {
     this(connection, jobName, sinkName, options, () -> {});
-    isBulkAllowed = true;
+    budget.allowBulkFetches();
   }
 
   /**
@@ -145,25 +140,47 @@ public final class AsyncReader {
     if (partition == null) {
       return Optional.empty();
     }
-    SinkChunk chunk = partition.chunks.remove().decode();
-    positions.offsets.put(partition.task, chunk.getEndOffset());
-    if (!hasReturnedRecords) {
-      hasReturnedRecords = true;
-      firstOffsets.applyOffsets(positions, partition.task.groupId());
-    }
+    BitSet foreignRecords = partition.foreignRecords;
+    SinkChunk chunk = takeChunk(partition).decode();
     continuePartition(partition);
     return Optional.of(
         requireNonNull(conversion)
             .createBatch(partition.task, chunk)
             .withInitialPartition(partition.initialPartition)
+            .removeRecords(foreignRecords)
             .withLegacyEndOffset(history.findLegacyEndOffset(partition.task)));
+  }
+
+  private EncodedChunk takeChunk(PartitionFetch partition) {
+    EncodedChunk chunk = partition.chunks.remove();
+    positions.offsets.put(partition.task, chunk.getEndOffset());
+    if (!hasReturnedRecords) {
+      hasReturnedRecords = true;
+      firstOffsets.applyOffsets(positions, partition.task.groupId());
+    }
+    return chunk;
+  }
+
+  public void setGate(ReadGate newGate) {
+    gate = newGate;
+  }
+
+  /** Asks the gate again about the records that it has refused. */
+  public void retryHeldRecords() {
+    for (PartitionFetch partition : List.copyOf(heldPartitions)) {
+      if (heldPartitions.remove(partition)) {
+        continuePartition(partition);
+      }
+    }
+    wakeWaiter();
   }
 
   /** Forgets finished partitions. {@link #getCursorBefore} then takes only later batches. */
   void compactPositions() {
     if (mayCompact && failure == null) {
       mayCompact = false;
-      positions = positions.compact(history.collectHistoryIds(positions.offsets)::containsKey);
+      positions =
+          positions.compact(history.collectHistoryIds(positions.offsets)::containsKey, selection);
       history.retainTasks(positions.offsets.keySet());
     }
   }
@@ -195,7 +212,7 @@ public final class AsyncReader {
   private Cursor createCursor(ReadPositions current, int lastGroupId, PartitionSelection selected) {
     Map<TaskId, Integer> historyIds = history.collectHistoryIds(current.offsets);
     historyIds.keySet().removeIf(task -> task.groupId() > lastGroupId);
-    return current.compact(historyIds::containsKey).toCursor(historyIds, selected);
+    return current.compact(historyIds::containsKey, selected).toCursor(historyIds, selected);
   }
 
   /** Returns whether stored records may lie ahead that the reader has not fetched yet. */
@@ -219,8 +236,8 @@ public final class AsyncReader {
   }
 
   public void allowBulkFetches() {
-    isBulkAllowed = true;
-    startBulkFetches();
+    budget.allowBulkFetches();
+    budget.startTurns(this::fetchRecords);
   }
 
   public void close() {
@@ -256,8 +273,7 @@ public final class AsyncReader {
       if (!current.equals(sink)) {
         history.checkPartitions(routes, current);
         if (sink == null) {
-          selection =
-              PartitionSelection.create(routes, options.partitions(), options.cursor(), current);
+          selection = PartitionSelection.create(routes, options, current);
         }
         selection.checkNumbers(routes, current);
         // End offsets that were confirmed before a repartitioning are not final.
@@ -303,12 +319,6 @@ public final class AsyncReader {
     finishedTasks.clear();
     abandonedRanges.clear();
     if (!isAtEnd()) {
-      try {
-        selection.checkGeneration(routes, requireNonNull(sink), getGeneration().groupId());
-      } catch (RequestException e) {
-        stop(e);
-        return;
-      }
       startReadyPartitions();
     }
   }
@@ -327,30 +337,19 @@ public final class AsyncReader {
         unfinishedRanges.put(partition.task, partition.range);
       }
     }
-    GenerationScan scan;
+    List<PartitionFetch> started = new ArrayList<>();
     try {
-      scan =
-          new GenerationScan(
-              routes,
-              positions,
-              selection,
-              selection.createOwnership(routes, requireNonNull(sink), groupId));
+      KeySelection keys = selection.selectKeys(routes, requireNonNull(sink), groupId);
+      GenerationScan scan = new GenerationScan(routes, positions, keys);
       scan.scanTasks(groupId, unfinishedRanges, finishedTasks);
+      scan.readyRanges.forEach(
+          (task, range) -> started.add(new PartitionFetch(routes, task, range, keys)));
     } catch (RequestException e) {
       stop(e);
       return;
     }
-    List<PartitionFetch> started = new ArrayList<>();
-    scan.readyRanges.forEach((task, range) -> started.add(new PartitionFetch(routes, task, range)));
     unfinishedPartitions.addAll(started);
-    if (!scan.handoffs.isEmpty()
-        && unfinishedPartitions.stream().allMatch(partition -> isRouted(partition.task))) {
-      // The caller gets the batches that this reader has returned before it gets the error.
-      stop(
-          selection.createHandoffError(
-              scan.handoffs,
-              createCursor(positions, Integer.MAX_VALUE, selection.acceptHandoffs(scan.handoffs))));
-    } else if (unfinishedPartitions.isEmpty() && !isFollowingGeneration() && !isAwaitingRoutes()) {
+    if (unfinishedPartitions.isEmpty() && !isFollowingGeneration() && !isAwaitingRoutes()) {
       generationIndex++;
       startGeneration();
     } else {
@@ -360,15 +359,14 @@ public final class AsyncReader {
         }
         fetchRecords(partition);
       }
-      startBulkFetches();
+      budget.startTurns(this::fetchRecords);
     }
   }
 
   private void removePartition(PartitionFetch partition) {
     partition.call.cancel(false);
     unfinishedPartitions.remove(partition);
-    bulkPartitions.remove(partition);
-    laggingPartitions.remove(partition);
+    budget.removePartition(partition);
   }
 
   /** Returns whether the start cursor has finished the partition, which is only checked. */
@@ -425,23 +423,51 @@ public final class AsyncReader {
   }
 
   private void continuePartition(PartitionFetch partition) {
-    if (!partition.chunks.isEmpty()) {
-      readyPartitions.add(partition);
-      return;
+    while (!partition.chunks.isEmpty()) {
+      EncodedChunk chunk = partition.chunks.element();
+      if (!mayPass(partition, chunk)) {
+        budget.endTurn(partition);
+        budget.startTurns(this::fetchRecords);
+        return;
+      }
+      partition.foreignRecords = partition.keys.findForeignRecords(partition.range, chunk);
+      if (partition.foreignRecords.cardinality() < chunk.recordCount()) {
+        readyPartitions.add(partition);
+        return;
+      }
+      takeChunk(partition);
     }
-    bulkPartitions.remove(partition);
+    budget.endTurn(partition);
     long offset = Math.max(0, getOffset(partition));
     if (offset >= partition.endOffset || routes.isDeleted(partition.task)) {
       finishPartition(partition);
     } else if (offset < partition.committedOffset) {
-      laggingPartitions.add(partition);
+      budget.addLaggingPartition(partition);
     } else {
       scheduleFetch(partition);
     }
-    startBulkFetches();
-    if (!isBulkAllowed && !laggingPartitions.isEmpty()) {
+    budget.startTurns(this::fetchRecords);
+    if (budget.isInsufficient()) {
       lagListener.run();
     }
+  }
+
+  /** Holds the partition or stops the reader, unless the chunk is in order. */
+  private boolean mayPass(PartitionFetch partition, EncodedChunk chunk) {
+    boolean isIndivisible = partition.keys.isIndivisible(partition.range, chunk);
+    if (isIndivisible
+        && !selection.acceptsDisorder()
+        && partition.keys.isCreatedAfterStart(partition.task, partition.range)) {
+      // The caller gets the batches that this reader has returned before it gets the error.
+      Cursor cursor = createCursor(positions, Integer.MAX_VALUE, selection.acceptDisorder());
+      stop(selection.createMixedKeysError(partition.task, cursor));
+      return false;
+    }
+    if (!gate.mayPass(partition.task, partition.range, chunk.getEndOffset(), isIndivisible)) {
+      heldPartitions.add(partition);
+      return false;
+    }
+    return true;
   }
 
   /** The children of a partition whose confirmed end was not final had no records at that time. */
@@ -460,27 +486,9 @@ public final class AsyncReader {
     }
   }
 
-  private void startBulkFetches() {
-    while (isBulkAllowed
-        && !laggingPartitions.isEmpty()
-        && bulkPartitions.size() < MAX_BULK_FETCH_COUNT) {
-      bulkPartitions.add(laggingPartitions.element());
-      fetchRecords(laggingPartitions.remove());
-    }
-  }
-
-  /**
-   * A partition that has caught up polls again at its node's next slot, which all readers of this
-   * process share, so that their requests take one socket write. Slots are further apart in larger
-   * clusters, and staggered among the nodes.
-   */
   private void scheduleFetch(PartitionFetch partition) {
-    JobRoutes.Owner owner = routes.findOwner(partition.task);
-    long periodNanos =
-        Math.min(routes.getNodeCount() * POLL_PERIOD_NANOS_PER_NODE, MAX_POLL_PERIOD_NANOS);
-    long phaseNanos = owner == null ? 0 : owner.address().hashCode() * POLL_PERIOD_NANOS_PER_NODE;
     loop.schedule(
-        Math.floorMod(phaseNanos - loop.nowNanos(), periodNanos),
+        partition.computePollDelayNanos(routes, loop.nowNanos()),
         () -> {
           if (unfinishedPartitions.contains(partition)) {
             fetchRecords(partition);
@@ -491,10 +499,6 @@ public final class AsyncReader {
   private void fetchRecords(PartitionFetch partition) {
     boolean isFollowing = isFollowingGeneration();
     int partitionCount = routes.countTasks(partition.task.groupId());
-    boolean isBulk =
-        (isBulkAllowed && partitionCount <= MAX_BULK_FETCH_COUNT)
-            || bulkPartitions.contains(partition);
-    int shareCount = isBulk ? Math.min(partitionCount, MAX_BULK_FETCH_COUNT) : partitionCount;
     boolean mayWait =
         isFollowing
             && getOffset(partition) != ReadRequest.EARLIEST
@@ -508,10 +512,8 @@ public final class AsyncReader {
                 sinkName,
                 getOffset(partition),
                 historyId,
-                Math.min(
-                    partition.fetchBytes,
-                    (isBulkAllowed ? PREFETCH_BYTES : SMALL_PREFETCH_BYTES) / shareCount),
-                !isBulk,
+                budget.computeMaxBytes(partition, partitionCount),
+                !budget.mayFetchBlocks(partition, partitionCount),
                 mayWait ? POLL_MILLIS : 0,
                 !isFollowing && partition.endOffset == PartitionFetch.UNKNOWN_END);
     CompletableFuture<ReadRequest.Response> call =
@@ -548,7 +550,7 @@ public final class AsyncReader {
     if (!hasReturnedRecords && !response.chunks().isEmpty() && lookUpFirstOffsets(partition)) {
       return;
     }
-    partition.addResponse(request, response, positions.offsets, PREFETCH_BYTES);
+    partition.addResponse(request, response, positions.offsets, FetchBudget.PREFETCH_BYTES);
     continuePartition(partition);
     wakeWaiter();
   }
@@ -578,8 +580,8 @@ public final class AsyncReader {
     unfinishedPartitions.forEach(partition -> partition.call.cancel(false));
     unfinishedPartitions.clear();
     readyPartitions.clear();
-    bulkPartitions.clear();
-    laggingPartitions.clear();
+    heldPartitions.clear();
+    budget.clear();
   }
 
   private void stop(RequestException cause) {

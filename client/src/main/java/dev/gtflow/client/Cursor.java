@@ -24,11 +24,12 @@ import java.util.TreeMap;
  *     without a cursor has not reached yet
  * @param historyIds for each partition, the {@link HistoryRun} of the record before its offset. A
  *     partition without one is not checked against a restore of older disks.
- * @param startGroupId the generation that was current when a reader of some partitions began, if
- *     the sink had lost partitions by then; otherwise 0. See {@link ReaderOptions#withPartitions}.
+ * @param startGroupId the generation that was current when a reader of some partitions began, or 0
+ *     if an earlier release saw that the sink had lost no partitions by then
  * @param rangeGroupId the generation whose hash ranges the numbers of such a reader denote, or a
  *     negative number. {@link #NO_GROUP} stands for the last one in {@code offsets}
- * @param firstGroupId earlier generations are not read, since other readers have finished them
+ * @param firstGroupId in earlier generations, the numbers select whole partitions, as in the
+ *     release that began this cursor
  */
 public record Cursor(
     long clusterId,
@@ -54,7 +55,7 @@ public record Cursor(
 
   private static final int RANGE_FORMAT_VERSION = 5;
 
-  /** Written only once a partition has split or merged. */
+  /** Written only for a part of the sink, or once a partition has split or merged. */
   private static final int FRONTIER_FORMAT_VERSION = 6;
 
   private static final long UNKNOWN_CLUSTER_ID = 0;

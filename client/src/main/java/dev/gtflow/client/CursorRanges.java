@@ -16,17 +16,24 @@ import java.util.TreeMap;
  * @param numbers those of a reader of some partitions, which has finished only its own
  * @param numberedRanges what such numbers index, in hash order; empty for the equal ranges with
  *     which the generation began
- * @param acceptedHandoffs the partitions at which such a reader has stopped and was started again
+ * @param hashRange the hashes of a reader that selects them directly
+ * @param acceptsDisorder whether a reader of some partitions passes records that lack hashes in a
+ *     later partition that has other readers' keys too
  */
 public record CursorRanges(
     Map<TaskId, HashRange> frontier,
     List<Integer> numbers,
     List<RangeMap.Entry> numberedRanges,
-    Map<TaskId, HashRange> acceptedHandoffs) {
+    HashRange hashRange,
+    boolean acceptsDisorder) {
   public static final CursorRanges NONE =
-      new CursorRanges(Map.of(), List.of(), List.of(), Map.of());
+      new CursorRanges(Map.of(), List.of(), List.of(), HashRange.FULL, false);
 
   public CursorRanges {
     frontier = Collections.unmodifiableMap(new TreeMap<>(frontier));
+  }
+
+  public CursorRanges withFrontier(Map<TaskId, HashRange> newFrontier) {
+    return new CursorRanges(newFrontier, numbers, numberedRanges, hashRange, acceptsDisorder);
   }
 }

@@ -19,27 +19,15 @@ final class GenerationScan {
   /** The partitions that the reader can begin. */
   final Map<TaskId, HashRange> readyRanges = new LinkedHashMap<>();
 
-  /** The partitions at which keys pass between readers, and whose predecessors are finished. */
-  final Map<TaskId, HashRange> handoffs = new LinkedHashMap<>();
-
   private final RouteWatcher routes;
   private final ReadPositions positions;
-  private final PartitionSelection selection;
-  private final PartitionSelection.Ownership ownership;
+  private final KeySelection keys;
   private final RangeTable<Boolean> blockedHashes = new RangeTable<>(false);
 
-  /** Whether the previous partition of a hash was mixed. */
-  private final RangeTable<Boolean> mixedHashes = new RangeTable<>(false);
-
-  GenerationScan(
-      RouteWatcher routes,
-      ReadPositions positions,
-      PartitionSelection selection,
-      PartitionSelection.Ownership ownership) {
+  GenerationScan(RouteWatcher routes, ReadPositions positions, KeySelection keys) {
     this.routes = routes;
     this.positions = positions;
-    this.selection = selection;
-    this.ownership = ownership;
+    this.keys = keys;
   }
 
   /**
@@ -62,18 +50,18 @@ final class GenerationScan {
       if (isUnfinished) {
         blockedHashes.updateValues(range, unused -> true);
       }
-      boolean isMixed = ownership.isMixed(task, range);
-      mixedHashes.updateValues(range, unused -> isMixed);
     }
   }
 
   /** Returns whether the task's successors must wait for it. */
   private boolean visitTask(TaskId task, HashRange range, @Nullable DeletedRange deleted) {
+    if (!keys.overlaps(range)) {
+      return false;
+    }
     if (positions.frontier.hasPassed(task, range)) {
       // A start cursor of another history may have passed a partition that has more records here.
       boolean needsCheck =
           deleted == null
-              && ownership.isOwner(range)
               && (positions.offsets.containsKey(task)
                   || routes.getRangeMap(task.groupId()).findEntry(task.partition()).isPresent());
       if (needsCheck) {
@@ -81,21 +69,10 @@ final class GenerationScan {
       }
       return needsCheck;
     }
-    boolean isHandoff =
-        (ownership.isMixed(task, range)
-                || (ownership.isFollowed(task, range)
-                    && mixedHashes.hasValue(range, isMixed -> isMixed)))
-            && !selection.acceptedHandoffs().containsKey(task)
-            && !positions.frontier.hasBegun(task);
-    if (!isHandoff && !ownership.isOwner(range)) {
-      return false;
-    }
     if (blockedHashes.hasValue(range, isBlocked -> isBlocked)) {
       return true;
     }
-    if (isHandoff) {
-      handoffs.put(task, range);
-    } else if (deleted == null) {
+    if (deleted == null) {
       readyRanges.put(task, range);
     } else {
       positions.passDeletedRange(task, deleted);

@@ -151,7 +151,12 @@ public final class GtflowClient implements AutoCloseable {
    * an administration token.
    */
   public void trimSink(String jobName, String sinkName, Cursor cursor) {
-    callWithRoutes(jobName, routes -> new SinkTrimmer(routes, sinkName, cursor).trimRecords());
+    trimSink(jobName, sinkName, List.of(cursor));
+  }
+
+  /** Deletes the records that readers of different keys have passed, also in shared partitions. */
+  public void trimSink(String jobName, String sinkName, List<Cursor> cursors) {
+    callWithRoutes(jobName, routes -> new SinkTrimmer(routes, sinkName, cursors).trimRecords());
   }
 
   /** Creates a client for deployments and other administration, which shares this connection. */

@@ -6,28 +6,23 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.range.RangeMap;
-import dev.gtflow.protocol.range.RangeTable;
 import dev.gtflow.protocol.read.ReadRequest;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 
 /**
- * The tasks that a reader of some partition numbers reads. The numbers index the hash ranges that
- * the sink had when the reader began, and each other task belongs to the reader of its first hash.
- * See journal/range-map.md.
+ * The keys that a reader reads: a hash range, or partition numbers, which index the hash ranges
+ * that the sink had when the reader began. See journal/range-cursors.md.
  *
  * @param numbers empty for all partitions
  * @param startGroupId see {@link Cursor#startGroupId}
  * @param rangeGroupId see {@link Cursor#rangeGroupId}
  * @param firstGroupId see {@link Cursor#firstGroupId}
  * @param numberedRanges see {@link CursorRanges#numberedRanges}
- * @param acceptedHandoffs see {@link CursorRanges#acceptedHandoffs}
+ * @param hashRange see {@link CursorRanges#hashRange}
+ * @param acceptsDisorder see {@link CursorRanges#acceptsDisorder}
  */
 record PartitionSelection(
     Set<Integer> numbers,
@@ -35,9 +30,13 @@ record PartitionSelection(
     int rangeGroupId,
     int firstGroupId,
     List<RangeMap.Entry> numberedRanges,
-    Map<TaskId, HashRange> acceptedHandoffs) {
-  static final PartitionSelection ALL =
-      new PartitionSelection(Set.of(), 0, Cursor.ALL_GROUPS, 0, List.of(), Map.of());
+    HashRange hashRange,
+    boolean acceptsDisorder) {
+  static final PartitionSelection ALL = ofRange(HashRange.FULL);
+
+  static PartitionSelection ofRange(HashRange range) {
+    return new PartitionSelection(Set.of(), 0, Cursor.ALL_GROUPS, 0, List.of(), range, false);
+  }
 
   /** Returns the selection of the reader that wrote {@code cursor}, as far as that records it. */
   static PartitionSelection of(Cursor cursor) {
@@ -48,45 +47,48 @@ record PartitionSelection(
         cursor.rangeGroupId(),
         cursor.firstGroupId(),
         ranges.numberedRanges(),
-        ranges.acceptedHandoffs());
+        ranges.hashRange(),
+        ranges.acceptsDisorder());
   }
 
   /** Returns the selection of a reader that continues at {@code cursor}, or else begins now. */
   static PartitionSelection create(
-      RouteWatcher routes,
-      Set<Integer> numbers,
-      Optional<Cursor> cursor,
-      JobEndpoints.Endpoint sink) {
-    Cursor start = cursor.filter(saved -> !saved.offsets().isEmpty()).orElse(null);
+      RouteWatcher routes, ReaderOptions options, JobEndpoints.Endpoint sink) {
+    Set<Integer> numbers = options.partitions();
+    Cursor start = options.cursor().filter(saved -> !saved.offsets().isEmpty()).orElse(null);
+    if (start != null && !start.ranges().hashRange().containsRange(options.hashRange())) {
+      throw new RequestException(
+          ReadRequest.INVALID_CURSOR,
+          "the cursor is for the hashes %s of sink \"%s\", not %s"
+              .formatted(start.ranges().hashRange(), sink.name(), options.hashRange()));
+    }
     if (start == null || isOfWholeSink(start, numbers)) {
       int groupId = sink.getCurrentGeneration().groupId();
       return numbers.isEmpty()
-          ? ALL
+          ? ofRange(options.hashRange())
           : new PartitionSelection(
               numbers,
-              findStartGroupId(routes, sink),
+              groupId,
               groupId,
               0,
               listChangedRanges(routes, groupId),
-              Map.of());
+              HashRange.FULL,
+              false);
     }
     PartitionSelection saved = of(start);
-    if (!saved.numbers.isEmpty() && !saved.numbers.equals(numbers)) {
+    if (start.rangeGroupId() != Cursor.NO_GROUP && !saved.numbers.equals(numbers)) {
       throw new RequestException(
           ReadRequest.INVALID_CURSOR,
           "the cursor is for the partitions %s of sink \"%s\"; select the same ones"
               .formatted(start.ranges().numbers(), sink.name()));
     }
+    if (start.rangeGroupId() != Cursor.NO_GROUP) {
+      return saved;
+    }
     // The numbers of an earlier release's reader denote ranges from before the first split.
-    int rangeGroupId =
-        start.rangeGroupId() == Cursor.NO_GROUP ? findLastGroupId(start) : start.rangeGroupId();
+    int groupId = findLastGroupId(start);
     return new PartitionSelection(
-        numbers,
-        start.startGroupId(),
-        rangeGroupId,
-        start.firstGroupId(),
-        saved.numberedRanges,
-        saved.acceptedHandoffs);
+        numbers, start.startGroupId(), groupId, groupId, List.of(), HashRange.FULL, false);
   }
 
   /** An unmarked cursor is a reader's own unless it has passed records of other partitions. */
@@ -106,20 +108,6 @@ record PartitionSelection(
 
   private static int findLastGroupId(Cursor cursor) {
     return Math.max(cursor.startGroupId(), Collections.max(cursor.offsets().keySet()).groupId());
-  }
-
-  /** Returns the {@link Cursor#startGroupId} of a reader that begins now. */
-  private static int findStartGroupId(RouteWatcher routes, JobEndpoints.Endpoint sink) {
-    List<Integer> counts =
-        sink.generations().stream()
-            .map(generation -> routes.countTasks(generation.groupId()))
-            .toList();
-    for (int index = 1; index < counts.size(); index++) {
-      if (counts.get(index) < counts.get(index - 1)) {
-        return sink.getCurrentGeneration().groupId();
-      }
-    }
-    return 0;
   }
 
   /** Throws unless the sink had each number when the reader began. Routes may lag behind that. */
@@ -150,135 +138,72 @@ record PartitionSelection(
     }
   }
 
-  /** Returns the rules for the tasks of one generation. */
-  Ownership createOwnership(RouteWatcher routes, JobEndpoints.Endpoint sink, int groupId) {
-    if (numbers.isEmpty() || groupId < firstGroupId) {
-      return new Ownership(
-          new RangeTable<>(groupId >= firstGroupId), new RangeTable<>(Integer.MAX_VALUE));
+  /** Returns the hashes to read in one generation. */
+  KeySelection selectKeys(RouteWatcher routes, JobEndpoints.Endpoint sink, int groupId) {
+    KeySelection keys = KeySelection.createEmpty();
+    if (numbers.isEmpty()) {
+      keys.selectedHashes().updateValues(hashRange, unused -> true);
+      return keys;
     }
-    if (groupId > rangeGroupId && !sink.hasGroup(rangeGroupId)) {
+    int numberedGroupId = groupId < firstGroupId ? groupId : rangeGroupId;
+    if (!sink.hasGroup(numberedGroupId)) {
       throw new RequestException(
           ReadRequest.INVALID_CURSOR,
           "the cursor names task group %d, which sink \"%s\" does not have"
               .formatted(rangeGroupId, sink.name()));
     }
-    Ownership ownership =
-        new Ownership(
-            new RangeTable<>(false),
-            new RangeTable<>(groupId < rangeGroupId ? Integer.MAX_VALUE : -1));
-    List<RangeMap.Entry> entries = listNumberedRanges(routes, Math.min(groupId, rangeGroupId));
+    List<RangeMap.Entry> entries = listNumberedRanges(routes, numberedGroupId);
     for (int index = 0; index < entries.size(); index++) {
       RangeMap.Entry entry = entries.get(index);
-      boolean isSelected = numbers.contains(selectNumber(routes, sink, groupId, index));
-      ownership.selectedHashes.updateValues(entry.range(), unused -> isSelected);
-      if (groupId == rangeGroupId) {
-        ownership.startPartitions.updateValues(entry.range(), unused -> entry.partition());
+      boolean isSelected = numbers.contains(selectNumber(routes, sink, numberedGroupId, index));
+      keys.selectedHashes().updateValues(entry.range(), unused -> isSelected);
+      if (groupId >= rangeGroupId) {
+        keys.startPartitions()
+            .updateValues(
+                entry.range(), unused -> groupId == rangeGroupId ? entry.partition() : -1);
       }
     }
-    return ownership;
+    return keys;
   }
 
-  /**
-   * Which tasks of one generation the reader reads.
-   *
-   * @param startPartitions those that had the hashes when the reader began
-   */
-  record Ownership(RangeTable<Boolean> selectedHashes, RangeTable<Integer> startPartitions) {
-    boolean isOwner(HashRange range) {
-      return selectedHashes.getValue((int) range.start());
+  /** Returns the parts of a partition's range in which the reader will read its successors. */
+  List<HashRange> listFollowedRanges(RouteWatcher routes, TaskId task, HashRange range) {
+    if (numbers.isEmpty() || task.groupId() < firstGroupId || !routes.hasLayout(rangeGroupId)) {
+      return range.intersect(hashRange).stream().toList();
     }
-
-    /** Returns whether the task has selected keys, and was created after the reader began. */
-    boolean isFollowed(TaskId task, HashRange range) {
-      return selectedHashes.hasValue(range, isSelected -> isSelected)
-          && task.partition() > startPartitions.getValue((int) range.start());
-    }
-
-    /** Returns whether such a task has other keys too. A sink record names no key to filter by. */
-    boolean isMixed(TaskId task, HashRange range) {
-      return isFollowed(task, range) && selectedHashes.hasValue(range, isSelected -> !isSelected);
-    }
+    List<RangeMap.Entry> entries = listNumberedRanges(routes, rangeGroupId);
+    return numbers.stream()
+        .filter(number -> number >= 0 && number < entries.size())
+        .flatMap(number -> entries.get(number).range().intersect(range).stream())
+        .toList();
   }
 
-  /** Throws if a later generation began with a mixed task, since its keys may be regrouped. */
-  void checkGeneration(RouteWatcher routes, JobEndpoints.Endpoint sink, int groupId) {
-    if (numbers.isEmpty() || groupId <= rangeGroupId) {
-      return;
-    }
-    Ownership ownership = createOwnership(routes, sink, groupId);
-    int partitionCount = routes.getLayout(groupId).initialPartitionCount();
-    List<TaskId> followed =
-        IntStream.range(0, partitionCount)
-            .mapToObj(partition -> new TaskId(routes.getJobId(), groupId, partition))
-            .filter(
-                task ->
-                    ownership.isFollowed(
-                        task, HashRange.createEqual(task.partition(), partitionCount)))
-            .toList();
-    TaskId mixed =
-        followed.stream()
-            .filter(
-                task ->
-                    ownership.isMixed(
-                        task, HashRange.createEqual(task.partition(), partitionCount)))
-            .findFirst()
-            .orElse(null);
-    if (mixed == null) {
-      return;
-    }
-    Cursor start =
-        new Cursor(
-            routes.getClusterId(),
-            routes.getJobId(),
-            sink.name(),
-            Map.of(new TaskId(routes.getJobId(), groupId, 0), 0L),
-            Map.of(),
-            groupId,
-            groupId,
-            groupId,
-            CursorRanges.NONE);
-    throw new RequestException(
-        ReadRequest.PARTITIONS_CHANGED,
-        ("sink \"%s\" was repartitioned to %d partitions. The keys of this reader's partitions %s of %d continue in"
-                + " partitions %s, but partition %d has other keys too. This reader has read all earlier records."
-                + " Once the readers of the other keys have stopped here too, read each of the partitions that"
-                + " they name once, starting from the cursor %s")
-            .formatted(
-                sink.name(),
-                partitionCount,
-                new TreeSet<>(numbers),
-                listNumberedRanges(routes, rangeGroupId).size(),
-                followed.stream().map(TaskId::partition).toList(),
-                mixed.partition(),
-                start.encode()));
-  }
-
-  /** Returns the error that stops a reader where keys pass between it and other readers. */
-  RequestException createHandoffError(Map<TaskId, HashRange> handoffs, Cursor cursor) {
+  /** Returns the error that stops a reader before records that it would have to share. */
+  RequestException createMixedKeysError(TaskId task, Cursor acceptingCursor) {
     return new RequestException(
         ReadRequest.PARTITIONS_CHANGED,
-        ("a split or merge of sink \"%s\" moves keys between the reader of the partitions %s and other readers, in"
-                + " the hash ranges %s. This reader has read its earlier records of those keys. Once the readers of"
-                + " the other keys have stopped here too, start it with the same partitions from the cursor %s")
+        ("partition %d of sink \"%s\" mixes the keys of the partitions %s with others, and has records without a"
+                + " stored key. Only a reader group (--group) keeps their order. To give them all to the reader of"
+                + " that partition's first hash, in no order with other readers' records, continue from the cursor %s")
             .formatted(
-                cursor.sinkName(), new TreeSet<>(numbers), handoffs.values(), cursor.encode()));
+                task.partition(),
+                acceptingCursor.sinkName(),
+                new TreeSet<>(numbers),
+                acceptingCursor.encode()));
   }
 
-  PartitionSelection acceptHandoffs(Map<TaskId, HashRange> handoffs) {
-    Map<TaskId, HashRange> accepted = new TreeMap<>(acceptedHandoffs);
-    accepted.putAll(handoffs);
+  PartitionSelection acceptDisorder() {
     return new PartitionSelection(
-        numbers, startGroupId, rangeGroupId, firstGroupId, numberedRanges, accepted);
+        numbers, startGroupId, rangeGroupId, firstGroupId, numberedRanges, hashRange, true);
   }
 
   CursorRanges describeRanges(Frontier frontier) {
-    Map<TaskId, HashRange> handoffs = new TreeMap<>(acceptedHandoffs);
-    handoffs.entrySet().removeIf(entry -> frontier.hasPassed(entry.getKey(), entry.getValue()));
     return new CursorRanges(
         frontier.getRanges(),
-        frontier.getRanges().isEmpty() ? List.of() : numbers.stream().sorted().toList(),
+        numbers.stream().sorted().toList(),
         numberedRanges,
-        handoffs);
+        hashRange,
+        acceptsDisorder);
   }
 
   private static List<RangeMap.Entry> listChangedRanges(RouteWatcher routes, int groupId) {
@@ -300,7 +225,7 @@ record PartitionSelection(
   }
 
   /**
-   * A partition that was removed before the reader began belongs to exactly one remaining number.
+   * An earlier release gave each partition that was removed before the reader began to one number.
    */
   private int selectNumber(
       RouteWatcher routes, JobEndpoints.Endpoint sink, int groupId, int index) {

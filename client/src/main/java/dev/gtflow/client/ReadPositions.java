@@ -110,7 +110,7 @@ final class ReadPositions {
    * Returns a copy without the positions that others imply. The last record of each hash stays,
    * since only its history id tells this history from one that continued an older copy.
    */
-  ReadPositions compact(Predicate<TaskId> hasHistoryId) {
+  ReadPositions compact(Predicate<TaskId> hasHistoryId, PartitionSelection selection) {
     Frontier verifiable = frontier.retainTasks(hasHistoryId);
     Map<TaskId, DeletedRange> deletedRanges = new HashMap<>();
     offsets.keySet().stream()
@@ -124,7 +124,8 @@ final class ReadPositions {
           HashRange range = frontier.getRanges().get(task);
           boolean isImplied =
               range != null
-                  ? (offset > 0 ? verifiable : frontier).covers(task, range)
+                  ? selection.listFollowedRanges(routes, task, range).stream()
+                      .allMatch(part -> (offset > 0 ? verifiable : frontier).covers(task, part))
                   : isChanged(task.groupId())
                       && (offset == 0
                           || (routes.isDeleted(task) && !deletedRanges.containsKey(task)));

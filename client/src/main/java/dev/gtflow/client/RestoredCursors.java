@@ -128,11 +128,7 @@ final class RestoredCursors {
                     cursor.startGroupId(),
                     cursor.rangeGroupId(),
                     cursor.firstGroupId(),
-                    new CursorRanges(
-                        frontier,
-                        cursor.ranges().numbers(),
-                        cursor.ranges().numberedRanges(),
-                        Map.of()));
+                    cursor.ranges().withFrontier(frontier));
               }
               RequestException failure = RequestException.from(cause);
               throw failure.getCode().equals(ReadRequest.INVALID_CURSOR)

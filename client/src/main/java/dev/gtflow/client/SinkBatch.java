@@ -16,16 +16,20 @@ import dev.gtflow.api.internal.evolution.SchemaResolver;
 import dev.gtflow.api.internal.evolution.ValueConverter;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
+import dev.gtflow.protocol.wire.WireWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
- * Consecutive committed records of one sink partition. The triple ({@code groupId}, {@code
- * partition}, offset) identifies a record for good.
+ * Committed records of one sink partition, which are consecutive unless the reader selects some
+ * keys. The triple ({@code groupId}, {@code partition}, offset) identifies a record for good.
  *
  * @param records length-prefixed records, for a {@link RecordCursor}
  * @param schema the sink's current one, also for records from before a migration
@@ -33,6 +37,8 @@ import java.util.List;
  * @param legacyEndOffset the records before this offset are from release 0.1.0 or earlier
  * @param initialPartition the partition that had this one's first hash before any split or merge. A
  *     key keeps it, unless a merge crosses the boundary of two
+ * @param skippedOffsets the offsets, relative to {@code firstOffset}, of other readers' records. Do
+ *     not modify it
  */
 public record SinkBatch(
     int groupId,
@@ -43,7 +49,8 @@ public record SinkBatch(
     Schema schema,
     SchemaHistory history,
     long legacyEndOffset,
-    int initialPartition) {
+    int initialPartition,
+    BitSet skippedOffsets) {
   private static final JsonFactory JSON = new JsonFactory();
 
   public SinkBatch(
@@ -80,7 +87,16 @@ public record SinkBatch(
         schema,
         history,
         legacyEndOffset,
-        partition);
+        partition,
+        new BitSet());
+  }
+
+  /** Returns the offset of each record. */
+  public LongStream streamOffsets() {
+    return IntStream.iterate(
+            skippedOffsets.nextClearBit(0), index -> skippedOffsets.nextClearBit(index + 1))
+        .limit(recordCount)
+        .mapToLong(index -> firstOffset + index);
   }
 
   /**
@@ -174,21 +190,53 @@ public record SinkBatch(
         schema,
         history,
         legacyEndOffset,
-        initialPartition);
+        initialPartition,
+        skippedOffsets);
   }
 
   public SinkBatch removePrefix(SinkBatch prefix) {
     int length = prefix.records.length();
+    int passedCount =
+        skippedOffsets.isEmpty()
+            ? prefix.recordCount
+            : (int) (prefix.streamOffsets().max().orElseThrow() + 1 - firstOffset);
     return new SinkBatch(
         groupId,
         partition,
-        firstOffset + prefix.recordCount,
+        firstOffset + passedCount,
         recordCount - prefix.recordCount,
         records.slice(length, records.length() - length),
         schema,
         history,
         legacyEndOffset,
-        initialPartition);
+        initialPartition,
+        skippedOffsets.get(passedCount, Math.max(passedCount, skippedOffsets.length())));
+  }
+
+  /** Returns this batch of consecutive records without those at {@code indexes}. */
+  SinkBatch removeRecords(BitSet indexes) {
+    if (indexes.isEmpty()) {
+      return this;
+    }
+    WireWriter kept = new WireWriter(records.length());
+    RecordCursor cursor = new RecordCursor(records);
+    for (int index = 0; cursor.advance(); index++) {
+      if (!indexes.get(index)) {
+        kept.writeVarInt(cursor.getLength());
+        kept.writeRaw(cursor.getArray(), cursor.getOffset(), cursor.getLength());
+      }
+    }
+    return new SinkBatch(
+        groupId,
+        partition,
+        firstOffset,
+        recordCount - indexes.cardinality(),
+        kept.toBytes().compact(),
+        schema,
+        history,
+        legacyEndOffset,
+        initialPartition,
+        indexes);
   }
 
   SinkBatch withLegacyEndOffset(long offset) {
@@ -201,7 +249,8 @@ public record SinkBatch(
         schema,
         history,
         offset,
-        initialPartition);
+        initialPartition,
+        skippedOffsets);
   }
 
   SinkBatch withInitialPartition(int number) {
@@ -214,7 +263,8 @@ public record SinkBatch(
         schema,
         history,
         legacyEndOffset,
-        number);
+        number,
+        skippedOffsets);
   }
 
   /**

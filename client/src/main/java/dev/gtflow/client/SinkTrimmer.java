@@ -1,5 +1,7 @@
 package dev.gtflow.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
@@ -10,6 +12,8 @@ import dev.gtflow.protocol.range.RangeTable;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.read.TrimRequest;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -21,26 +25,42 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /**
- * Deletes the records before a cursor, parents before children, so that each key loses only its
- * oldest records. Main loop only.
+ * Deletes the records that cursors have passed, parents before children, so that each key loses
+ * only its oldest records. Where readers share a partition, their cursors must cover all its
+ * hashes, and the earliest counts. Main loop only.
  */
-public record SinkTrimmer(RouteWatcher routes, String sinkName, Cursor cursor) {
+public record SinkTrimmer(RouteWatcher routes, String sinkName, List<Cursor> cursors) {
   /** Error code: the cursor has not passed all stored records of an earlier partition. */
   public static final String OLDER_RECORDS_REMAIN = "older_records_remain";
 
+  /** The records of a partition before {@code offset}. */
+  private record Prefix(long offset, Optional<Integer> historyId) {}
+
+  public SinkTrimmer(RouteWatcher routes, String sinkName, Cursor cursor) {
+    this(routes, sinkName, List.of(cursor));
+  }
+
   public CompletableFuture<?> trimRecords() {
-    Optional<CompletableFuture<Cursor>> translation =
-        RestoredCursors.startTranslation(routes, sinkName, cursor);
-    if (translation.isPresent()) {
-      return translation
-          .get()
-          .thenCompose(translated -> new SinkTrimmer(routes, sinkName, translated).trimRecords());
+    for (Cursor cursor : cursors) {
+      Optional<CompletableFuture<Cursor>> translation =
+          RestoredCursors.startTranslation(routes, sinkName, cursor);
+      if (translation.isPresent()) {
+        return translation
+            .get()
+            .thenApply(
+                translated ->
+                    cursors.stream().map(each -> each.equals(cursor) ? translated : each).toList())
+            .thenCompose(translated -> new SinkTrimmer(routes, sinkName, translated).trimRecords());
+      }
+      cursor.checkSink(routes.getClusterId(), routes.getJobId(), routes.getSink(sinkName).name());
     }
-    cursor.checkSink(routes.getClusterId(), routes.getJobId(), routes.getSink(sinkName).name());
     JobEndpoints.Endpoint sink = routes.getSink(sinkName);
-    Set<TaskId> unknownTasks = new TreeSet<>(cursor.offsets().keySet());
-    unknownTasks.removeIf(
-        task -> cursor.offsets().getOrDefault(task, 0L) <= 0 || routes.isDeleted(task));
+    Set<TaskId> unknownTasks =
+        cursors.stream()
+            .flatMap(cursor -> cursor.offsets().entrySet().stream())
+            .filter(position -> position.getValue() > 0 && !routes.isDeleted(position.getKey()))
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toCollection(TreeSet::new));
     // The readable partitions that may still have records once the steps so far have run.
     NavigableMap<TaskId, HashRange> nonEmptyRanges = new TreeMap<>();
     CompletableFuture<?> trim = CompletableFuture.completedFuture(null);
@@ -48,8 +68,8 @@ public record SinkTrimmer(RouteWatcher routes, String sinkName, Cursor cursor) {
       NavigableMap<TaskId, HashRange> ranges = routes.collectReadableRanges(generation.groupId());
       unknownTasks.removeAll(ranges.keySet());
       nonEmptyRanges.putAll(ranges);
-      Set<TaskId> finishedTasks = collectFinishedTasks(sink, generation.groupId(), ranges);
-      for (Map<TaskId, HashRange> step : planSteps(ranges, finishedTasks)) {
+      Map<TaskId, Prefix> prefixes = collectPassedPrefixes(sink, generation.groupId(), ranges);
+      for (Map<TaskId, HashRange> step : planSteps(ranges, prefixes.keySet())) {
         Frontier trimmed = new Frontier(step);
         List<TaskId> predecessors =
             nonEmptyRanges.entrySet().stream()
@@ -60,10 +80,12 @@ public record SinkTrimmer(RouteWatcher routes, String sinkName, Cursor cursor) {
                 .map(Map.Entry::getKey)
                 .toList();
         predecessors.forEach(nonEmptyRanges::remove);
-        step.keySet().stream().filter(finishedTasks::contains).forEach(nonEmptyRanges::remove);
+        step.keySet().stream()
+            .filter(task -> requireNonNull(prefixes.get(task)).offset() == TrimRequest.FINAL_END)
+            .forEach(nonEmptyRanges::remove);
         trim =
             trim.thenCompose(unused -> requireEmpty(predecessors))
-                .thenCompose(unused -> trimPartitions(List.copyOf(step.keySet())));
+                .thenCompose(unused -> trimPartitions(List.copyOf(step.keySet()), prefixes));
       }
     }
     if (unknownTasks.isEmpty()) {
@@ -87,30 +109,47 @@ public record SinkTrimmer(RouteWatcher routes, String sinkName, Cursor cursor) {
     }
   }
 
-  /** Returns the partitions that the cursor has finished, and for which it holds no offset. */
-  private Set<TaskId> collectFinishedTasks(
+  /** Returns the non-empty prefixes that the cursors have passed for every hash. */
+  private Map<TaskId, Prefix> collectPassedPrefixes(
       JobEndpoints.Endpoint sink, int groupId, Map<TaskId, HashRange> ranges) {
-    Frontier frontier = new Frontier(cursor.ranges().frontier());
-    PartitionSelection.Ownership ownership =
-        PartitionSelection.of(cursor).createOwnership(routes, sink, groupId);
-    return ranges.entrySet().stream()
-        .filter(
-            entry ->
-                ownership.isOwner(entry.getValue())
-                    && frontier.hasPassed(entry.getKey(), entry.getValue()))
-        .map(Map.Entry::getKey)
-        .filter(task -> !cursor.offsets().containsKey(task))
-        .collect(Collectors.toSet());
+    Map<TaskId, RangeTable<Prefix>> tables = new HashMap<>();
+    for (Cursor cursor : cursors) {
+      Frontier frontier = new Frontier(cursor.ranges().frontier());
+      KeySelection keys = PartitionSelection.of(cursor).selectKeys(routes, sink, groupId);
+      ranges.forEach(
+          (task, range) -> {
+            long impliedOffset = frontier.hasPassed(task, range) ? TrimRequest.FINAL_END : 0;
+            Prefix prefix =
+                new Prefix(
+                    cursor.offsets().getOrDefault(task, impliedOffset),
+                    Optional.ofNullable(cursor.historyIds().get(task)));
+            RangeTable<Prefix> table =
+                tables.computeIfAbsent(
+                    task, unused -> new RangeTable<>(new Prefix(0, Optional.empty())));
+            for (HashRange part : keys.listSelectedRanges(range)) {
+              table.updateValues(part, known -> prefix.offset() > known.offset() ? prefix : known);
+            }
+          });
+    }
+    Map<TaskId, Prefix> prefixes = new HashMap<>();
+    tables.forEach(
+        (task, table) ->
+            table.listPieces(requireNonNull(ranges.get(task))).stream()
+                .map(RangeTable.Piece::value)
+                .min(Comparator.comparingLong(Prefix::offset))
+                .filter(prefix -> prefix.offset() > 0)
+                .ifPresent(prefix -> prefixes.put(task, prefix)));
+    return prefixes;
   }
 
   /** Groups the partitions to trim so that each follows those before it that share a hash. */
   private List<Map<TaskId, HashRange>> planSteps(
-      NavigableMap<TaskId, HashRange> ranges, Set<TaskId> finishedTasks) {
+      NavigableMap<TaskId, HashRange> ranges, Set<TaskId> tasks) {
     List<Map<TaskId, HashRange>> steps = new ArrayList<>();
     RangeTable<Integer> nextSteps = new RangeTable<>(0);
     ranges.forEach(
         (task, range) -> {
-          if (finishedTasks.contains(task) || cursor.offsets().getOrDefault(task, 0L) > 0) {
+          if (tasks.contains(task)) {
             int index =
                 nextSteps.listPieces(range).stream()
                     .mapToInt(RangeTable.Piece::value)
@@ -126,16 +165,14 @@ public record SinkTrimmer(RouteWatcher routes, String sinkName, Cursor cursor) {
     return steps;
   }
 
-  private CompletableFuture<?> trimPartitions(List<TaskId> tasks) {
+  private CompletableFuture<?> trimPartitions(List<TaskId> tasks, Map<TaskId, Prefix> prefixes) {
     return TaskCall.startAllStored(
         routes,
         tasks,
-        task ->
-            new TrimRequest(
-                task,
-                sinkName,
-                cursor.offsets().getOrDefault(task, TrimRequest.FINAL_END),
-                Optional.ofNullable(cursor.historyIds().get(task))),
+        task -> {
+          Prefix prefix = requireNonNull(prefixes.get(task));
+          return new TrimRequest(task, sinkName, prefix.offset(), prefix.historyId());
+        },
         TrimRequest.Response.class);
   }
 
@@ -159,7 +196,7 @@ public record SinkTrimmer(RouteWatcher routes, String sinkName, Cursor cursor) {
                 throw new RequestException(
                     OLDER_RECORDS_REMAIN,
                     ("sink \"%s\" was trimmed only up to a repartitioning, because the partitions %s from before it"
-                            + " hold older records of the same keys; trim with their readers' cursors, then repeat this trim")
+                            + " hold older records of the same keys; repeat this trim with the cursors of all their readers")
                         .formatted(sinkName, partitions));
               }
             });

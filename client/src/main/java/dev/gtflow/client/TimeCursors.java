@@ -63,7 +63,7 @@ public final class TimeCursors {
             probes -> {
               Map<TaskId, Integer> historyIds = collectHistoryIds(probes);
               return positions
-                  .compact(historyIds::containsKey)
+                  .compact(historyIds::containsKey, PartitionSelection.ALL)
                   .toCursor(historyIds, PartitionSelection.ALL);
             });
   }

@@ -13,6 +13,7 @@ import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.runtime.route.RouteService;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -31,11 +32,8 @@ final class PartitionReaders {
   private final JobHistory history;
   private final String sinkName;
   private final RandomGenerator random;
-  private final Map<TaskId, Long> endOffsets = new HashMap<>();
+  private final Map<TaskId, BitSet> readOffsets = new HashMap<>();
   private long recordCount;
-
-  /** An upgrade that mixes the keys in a new generation needs readers with other numbers. */
-  private boolean isRenumbered;
 
   PartitionReaders(
       SimulatedCluster cluster,
@@ -66,7 +64,7 @@ final class PartitionReaders {
   /** Describes records that other readers have seen, and these have not. */
   Optional<String> findMissingRecords() {
     long expectedCount = history.getRecordCount(sinkName);
-    return isRenumbered || recordCount >= expectedCount
+    return recordCount >= expectedCount
         ? Optional.empty()
         : Optional.of(
             "the readers of single partitions of %s have %d of %d records"
@@ -97,13 +95,15 @@ final class PartitionReaders {
 
   private void handleBatch(int number, AsyncReader reader, SinkBatch batch) {
     TaskId task = new TaskId(0, batch.groupId(), batch.partition());
-    long expectedOffset = endOffsets.getOrDefault(task, 0L);
-    if (batch.firstOffset() != expectedOffset) {
-      throw new Violation(
-          "the reader of partition %d of %s got offset %d of task %s, expected %d"
-              .formatted(number, sinkName, batch.firstOffset(), task, expectedOffset));
+    BitSet offsets = readOffsets.computeIfAbsent(task, unused -> new BitSet());
+    for (long offset : batch.streamOffsets().toArray()) {
+      if (offsets.get((int) offset)) {
+        throw new Violation(
+            "the reader of partition %d of %s got offset %d of task %s again"
+                .formatted(number, sinkName, offset, task));
+      }
+      offsets.set((int) offset);
     }
-    endOffsets.put(task, expectedOffset + batch.recordCount());
     recordCount += batch.recordCount();
     if (random.nextInt(BATCHES_PER_RESTART) == 0) {
       Cursor cursor = Cursor.decode(reader.getCursor().encode());
@@ -120,10 +120,6 @@ final class PartitionReaders {
       throw new Violation(
           "the reader of partition " + number + " of " + sinkName + " failed: " + message);
     }
-    if (message.contains("with the same partitions")) {
-      startReader(number, Cursor.decode(message.substring(message.lastIndexOf(' ') + 1)));
-    } else {
-      isRenumbered = true;
-    }
+    startReader(number, Cursor.decode(message.substring(message.lastIndexOf(' ') + 1)));
   }
 }

@@ -12,13 +12,14 @@ import dev.gtflow.client.AsyncReader;
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkBatch;
+import dev.gtflow.client.SinkTrimmer;
 import dev.gtflow.client.TimeCursors;
 import dev.gtflow.client.backup.BackupRepository;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.simulation.RangeTestJob.Read;
-import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -147,23 +148,20 @@ class RangeReaderTest {
   }
 
   @Test
-  void partitionReadersFollowSplitsAndStopWhereKeysPassBetweenThem() {
+  void partitionReadersKeepTheirKeysThroughSplitsAndMerges() {
     List<Cursor> cursors = new ArrayList<>();
     IntStream.range(0, 2)
         .forEach(number -> cursors.add(job.readToEnd(selectPartition(number)).cursor()));
     sendDuringChanges();
 
     List<String> records = new ArrayList<>();
-    // Both stop at the merge, and at the split that returns keys to the second.
-    for (int stopCount = 0; stopCount <= 2; stopCount++) {
-      for (int number = 0; number < 2; number++) {
-        Read read = job.tryRead(selectPartition(number).withCursor(cursors.get(number)));
+    for (int number = 0; number < 2; number++) {
+      Read read = job.readBatches(selectPartition(number).withCursor(cursors.get(number)), 1);
+      while (!read.records().isEmpty()) {
         records.addAll(read.records());
-        assertThat(read.failure().map(RequestException::getCode))
-            .isEqualTo(
-                stopCount < 2 ? Optional.of(ReadRequest.PARTITIONS_CHANGED) : Optional.empty());
-        cursors.set(number, read.failure().map(RangeReaderTest::parseCursor).orElse(read.cursor()));
+        read = job.readBatches(selectPartition(number).withCursor(read.cursor()), 1);
       }
+      assertThat(read.failure()).isEmpty();
     }
 
     assertCounts(records, 1, 5);
@@ -175,16 +173,12 @@ class RangeReaderTest {
   }
 
   @Test
-  @KnownIssue(
-      title = "Readers of single partitions can reorder a key after repeated merges",
-      failurePattern = "but was: \\[1, 2, 4, 3\\]")
   void threePartitionReadersKeepTheOrderThroughTwoMerges() {
     RangeTestJob threeRanges = new RangeTestJob(3, Map.of());
     AsyncProducer sender = threeRanges.job.openProducer(RangeTestJob.SOURCE);
     List<Cursor> cursors = new ArrayList<>();
     IntStream.range(0, 3)
         .forEach(number -> cursors.add(threeRanges.readToEnd(selectPartition(number)).cursor()));
-    // Only the first two readers stop at the first merge.
     threeRanges.mergeRanges(0);
     threeRanges.sendLines(sender);
     threeRanges.mergeRanges(0);
@@ -195,12 +189,9 @@ class RangeReaderTest {
     threeRanges.sendLines(sender);
 
     List<String> records = new ArrayList<>();
-    for (int round = 0; round < 5; round++) {
-      for (int number = 2; number >= 0; number--) {
-        Read read = threeRanges.tryRead(selectPartition(number).withCursor(cursors.get(number)));
-        records.addAll(read.records());
-        cursors.set(number, read.failure().map(RangeReaderTest::parseCursor).orElse(read.cursor()));
-      }
+    for (int number = 2; number >= 0; number--) {
+      records.addAll(
+          threeRanges.readToEnd(selectPartition(number).withCursor(cursors.get(number))).records());
     }
 
     assertThat(records).hasSize(4 * RangeTestJob.KEY_COUNT).doesNotHaveDuplicates();
@@ -208,7 +199,7 @@ class RangeReaderTest {
   }
 
   @Test
-  void partitionReaderKeepsItsKeysIfItStopsBeforeItsFirstPartition() {
+  void partitionReaderKeepsItsKeysIfItsFirstPartitionIsDeleted() {
     Cursor start =
         new Cursor(
             job.getJob().id(), RangeTestJob.SINK, Map.of(job.getJob().listTasks().get(0), 0L));
@@ -216,10 +207,41 @@ class RangeReaderTest {
     job.waitForLayout(layout -> layout.changes().isEmpty() && layout.sealedRanges().isEmpty());
     job.sendLines(producer);
 
-    Cursor accepted =
-        parseCursor(job.tryRead(selectPartition(1).withCursor(start)).failure().orElseThrow());
+    assertThat(job.readToEnd(selectPartition(1).withCursor(start)).records())
+        .containsExactlyElementsOf(
+            job.readToEnd(TO_END).records().stream()
+                .filter(
+                    record ->
+                        HashRange.createEqual(1, 2).containsHash(RangeTestJob.hashKey(record)))
+                .toList());
+  }
 
-    assertThat(job.readToEnd(selectPartition(1).withCursor(accepted)).records()).isEmpty();
+  @Test
+  void cursorOfARangeContinuesInItsPartsAndInNoWiderRange() {
+    job.sendLines(producer);
+    HashRange half = HashRange.createEqual(0, 2);
+    List<String> records =
+        new ArrayList<>(job.readToEnd(TO_END.withHashRange(HashRange.createEqual(1, 2))).records());
+    Read first = job.readToEnd(TO_END.withHashRange(half));
+    records.addAll(first.records());
+    assertCounts(records, 1, 1);
+    sendDuringChanges();
+
+    List<String> parts = new ArrayList<>();
+    for (int index = 0; index < 5; index++) {
+      parts.addAll(
+          job.readToEnd(
+                  TO_END.withHashRange(HashRange.createEqual(index, 10)).withCursor(first.cursor()))
+              .records());
+    }
+
+    assertThat(parts)
+        .containsExactlyInAnyOrderElementsOf(
+            job.readToEnd(TO_END.withHashRange(half).withCursor(first.cursor())).records())
+        .hasSize(5 * first.records().size());
+    assertThat(
+            job.tryRead(TO_END.withCursor(first.cursor())).failure().map(RequestException::getCode))
+        .contains(ReadRequest.INVALID_CURSOR);
   }
 
   @ParameterizedTest
@@ -238,21 +260,21 @@ class RangeReaderTest {
   }
 
   @Test
-  void laterPartitionReadersShareTheEarlierRangesAndTrimOnlyTheirOwn() {
+  void laterPartitionReadersGetTheirKeysFromEarlierRangesAndTrimThoseTogether() {
     sendDuringChanges();
     List<Read> reads =
         IntStream.range(0, 4).mapToObj(number -> job.readToEnd(selectPartition(number))).toList();
-    List<String> all = job.readToEnd(TO_END).records();
-    assertThat(reads.stream().flatMap(read -> read.records().stream()))
-        .containsExactlyInAnyOrderElementsOf(all);
+    assertCounts(reads.stream().flatMap(read -> read.records().stream()).toList(), 1, 5);
 
     assertThatThrownBy(() -> job.trimSink(reads.get(3).cursor()))
         .hasMessageContaining("hold older records");
-    job.trimSink(reads.get(0).cursor());
+    assertCounts(job.readToEnd(TO_END).records(), 1, 5);
+    job.await(
+        new SinkTrimmer(
+                job.watchRoutes(), RangeTestJob.SINK, reads.stream().map(Read::cursor).toList())
+            .trimRecords());
 
-    assertThat(job.readToEnd(TO_END).records())
-        .containsExactlyInAnyOrderElementsOf(
-            all.stream().filter(record -> !reads.get(0).records().contains(record)).toList());
+    assertThat(job.readToEnd(TO_END).records()).isEmpty();
   }
 
   @Test
@@ -288,9 +310,5 @@ class RangeReaderTest {
 
   private static ReaderOptions selectPartition(int number) {
     return TO_END.withPartitions(Set.of(number));
-  }
-
-  private static Cursor parseCursor(RequestException failure) {
-    return Cursor.decode(String.valueOf(failure.getMessage()).replaceAll(".* ", ""));
   }
 }

@@ -1,11 +1,15 @@
 package dev.gtflow.simulation;
 
 import static dev.gtflow.simulation.DeployedJob.TIMEOUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.api.Guarantee;
+import dev.gtflow.api.Job;
 import dev.gtflow.api.Key;
+import dev.gtflow.api.Pipeline;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.KeyedContext;
@@ -41,6 +45,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A deployed job that counts the lines of each key, and whose ranges a test splits and merges. */
 final class RangeTestJob {
@@ -68,21 +73,16 @@ final class RangeTestJob {
   private Duration recordCost = Duration.ZERO;
 
   RangeTestJob(int partitionCount, Map<String, Long> retentionMillis) {
+    this(partitionCount, retentionMillis, null);
+  }
+
+  /** {@code replacement}, unless null, runs in place of the counting job. */
+  RangeTestJob(int partitionCount, Map<String, Long> retentionMillis, @Nullable Job replacement) {
     simulator = new Simulator(1);
     job =
         new DeployedJob(
             simulator,
-            (pipeline, parameters) ->
-                pipeline
-                    .readLines(SOURCE, KEY, ',', 0)
-                    .keyBy(KEY, Text::toString)
-                    .process(
-                        "count",
-                        Guarantee.orderedBy(KEY).exactlyOnce(),
-                        this::createCounter,
-                        COUNTS)
-                    .get(COUNTS)
-                    .writeTo(SINK, Guarantee.orderedBy(KEY).exactlyOnce()),
+            replacement != null ? replacement : (pipeline, parameters) -> buildJob(pipeline),
             new DeployOptions(
                 Map.of(), Optional.of(partitionCount), Map.of(), true, retentionMillis));
     cluster = job.getCluster();
@@ -108,6 +108,12 @@ final class RangeTestJob {
     assertThat(countsByKey)
         .hasSize(KEY_COUNT)
         .allSatisfy((key, counts) -> assertThat(counts).as(key).isEqualTo(expected));
+  }
+
+  /** Returns the routing hash of a record's key. */
+  static int hashKey(String record) {
+    byte[] key = record.replaceAll(",.*", "").getBytes(UTF_8);
+    return Partitioner.computeRoutingHash(key, 0, key.length);
   }
 
   void setRecordCost(Duration cost) {
@@ -209,6 +215,15 @@ final class RangeTestJob {
 
   Read readFrom(Cursor cursor) {
     return readToEnd(ReaderOptions.TO_END.withCursor(cursor));
+  }
+
+  private void buildJob(Pipeline pipeline) {
+    pipeline
+        .readLines(SOURCE, KEY, ',', 0)
+        .keyBy(KEY, Text::toString)
+        .process("count", Guarantee.orderedBy(KEY).exactlyOnce(), this::createCounter, COUNTS)
+        .get(COUNTS)
+        .writeTo(SINK, Guarantee.orderedBy(KEY).exactlyOnce());
   }
 
   private OneInputOperator<Text> createCounter(KeyedContext<String> context) {

@@ -16,7 +16,8 @@ class PartitionReaderTest {
   private final List<String> records = new ArrayList<>();
 
   @Test
-  void readersFollowTheirKeysAndStopWhereAMergeMixesThem(@TempDir Path directory) throws Exception {
+  void readersFollowTheirKeysIntoASharedPartitionAndTrimItTogether(@TempDir Path directory)
+      throws Exception {
     InstalledProduct product = new InstalledProduct(directory);
     try {
       product.runCommand(
@@ -34,19 +35,12 @@ class PartitionReaderTest {
       sendWords(product, 200);
 
       for (int number = 0; number < 2; number++) {
-        InstalledProduct.Result result = readPartition(product, number);
-        assertThat(result.exitCode()).isOne();
-        assertThat(result.errors()).contains("moves keys between the reader of the partitions");
-        Files.writeString(
-            product.resolvePath("cursor" + number),
-            result.errors().strip().replaceAll("(?s).* ", ""));
-      }
-      assertThat(records).hasSizeBetween(200, 299);
-      for (int number = 0; number < 2; number++) {
         assertThat(readPartition(product, number).exitCode()).isZero();
       }
 
       assertThat(records).hasSize(300).doesNotHaveDuplicates();
+      product.runCommand("trim words counts --cursor cursor0 --cursor cursor1");
+      assertThat(product.tryCommand("read words counts").output()).isEmpty();
     } finally {
       product.runCommand("cluster stop --data-dir data");
     }

@@ -12,15 +12,17 @@ import java.util.stream.LongStream;
  * What a chunk stores beside its records.
  *
  * @param hashes if {@code kind} is {@link Kind#HASHED}, four bytes for each record
+ * @param keyField where the key is, if {@code kind} is {@link Kind#KEY_FIELD}
  * @param times empty, or for each record its event time minus the previous one's, as signed varints
  * @param mark no record after the chunk has an earlier event time
  */
-public record RecordAttributes(Kind kind, Bytes hashes, Bytes times, Optional<Long> mark) {
+public record RecordAttributes(
+    Kind kind, Bytes hashes, KeyField keyField, Bytes times, Optional<Long> mark) {
   public static final long NO_MARK = Long.MIN_VALUE;
 
   /** Those of all records of earlier releases, which an absent component decodes to. */
   public static final RecordAttributes NONE =
-      new RecordAttributes(Kind.UNKNOWN, Bytes.EMPTY, Bytes.EMPTY, Optional.empty());
+      new RecordAttributes(Kind.UNKNOWN, Bytes.EMPTY, KeyField.NONE, Bytes.EMPTY, Optional.empty());
 
   /** How readers may divide the records. It never changes for a stored record. */
   public enum Kind {
@@ -29,14 +31,26 @@ public record RecordAttributes(Kind kind, Bytes hashes, Bytes times, Optional<Lo
     /** The sink promises no order. */
     UNORDERED,
     /** Each record has the routing hash of its key, which is within its partition's range. */
-    HASHED
+    HASHED,
+    /** Each record is a source's line, whose key a reader can find, so no hash is stored. */
+    KEY_FIELD
+  }
+
+  /** The zero-based {@code index} of a field between ASCII delimiters. */
+  public record KeyField(int delimiter, int index) {
+    public static final KeyField NONE = new KeyField(0, 0);
   }
 
   /** Collects the attributes of consecutive records. */
   public static final class Builder {
     private final WireWriter hashes = new WireWriter();
     private final WireWriter times = new WireWriter();
+    private KeyField keyField = KeyField.NONE;
     private long lastTimeMillis;
+
+    public void setKeyField(KeyField field) {
+      keyField = field;
+    }
 
     public void addHash(int routingHash) {
       hashes.writeFixedInt(routingHash);
@@ -57,6 +71,7 @@ public record RecordAttributes(Kind kind, Bytes hashes, Bytes times, Optional<Lo
           new RecordAttributes(
                   kind,
                   hashes.toBytes(),
+                  keyField,
                   times.toBytes(),
                   Optional.of(markMillis).filter(millis -> millis != NO_MARK))
               .copy();
@@ -70,6 +85,7 @@ public record RecordAttributes(Kind kind, Bytes hashes, Bytes times, Optional<Lo
   /** Joins the attributes of consecutive chunks, which must {@link #canJoin}. */
   static RecordAttributes concatenate(List<RecordAttributes> parts) {
     Builder builder = new Builder();
+    builder.setKeyField(parts.get(0).keyField);
     for (RecordAttributes part : parts) {
       if (!parts.get(0).canJoin(part)) {
         throw new IllegalArgumentException("parts have different kinds of attributes: " + parts);
@@ -82,7 +98,7 @@ public record RecordAttributes(Kind kind, Bytes hashes, Bytes times, Optional<Lo
 
   /** Returns whether the records of both can be in one chunk. An upgrade may change that. */
   public boolean canJoin(RecordAttributes other) {
-    return kind == other.kind && hasTimes() == other.hasTimes();
+    return kind == other.kind && keyField.equals(other.keyField) && hasTimes() == other.hasTimes();
   }
 
   public boolean hasHashes() {
@@ -120,7 +136,7 @@ public record RecordAttributes(Kind kind, Bytes hashes, Bytes times, Optional<Lo
   /** Returns a copy that retains no larger array. */
   public RecordAttributes copy() {
     return new RecordAttributes(
-        kind, Bytes.wrap(hashes.toArray()), Bytes.wrap(times.toArray()), mark);
+        kind, Bytes.wrap(hashes.toArray()), keyField, Bytes.wrap(times.toArray()), mark);
   }
 
   /**
@@ -129,6 +145,7 @@ public record RecordAttributes(Kind kind, Bytes hashes, Bytes times, Optional<Lo
    */
   RecordAttributes slice(int startIndex, int endIndex, int recordCount) {
     Builder builder = new Builder();
+    builder.setKeyField(keyField);
     if (hasHashes()) {
       builder.hashes.writeRaw(
           hashes.slice(startIndex * Integer.BYTES, (endIndex - startIndex) * Integer.BYTES));

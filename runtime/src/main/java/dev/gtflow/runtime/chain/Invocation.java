@@ -36,6 +36,9 @@ final class Invocation {
   /** The codec of the active key. Later stages may represent the same key by another type. */
   @Nullable Codec<Object> activeKeyCodec;
 
+  /** The present input of a source whose keys a sink stores; see {@link HashedSinkOutput}. */
+  Text sourceRecord = Text.of("");
+
   long processedRecordCount;
 
   /** The origin of the present input record, if its channel carries one. */

@@ -478,11 +478,8 @@ public final class OperatorChain {
 
   private ChainInput createSourceInput(
       Stage source, Codec<Object> codec, List<Emitter<Object>> outputs) {
-    DeadLetterGuard guard = DeadLetterGuard.createIfDeclared(source, invocation.store, outputs);
-    return guard == null
-        ? createInput(source.name(), codec, outputs.get(0))
-        : createInput(
-            source.name(), DeadLetterGuard.UNDECODED, guard.wrapSource(codec, outputs.get(0)));
+    SourceDecoding decoding = SourceDecoding.create(plan, source, codec, outputs, invocation);
+    return createInput(source.name(), decoding.codec(), decoding.target());
   }
 
   private ChainInput createInput(String stageName, Codec<Object> codec, Emitter<Object> target) {

@@ -10,6 +10,8 @@ public interface SinkAnnotator {
   /** Called before the first record of an epoch. */
   default void setKind(RecordAttributes.Kind kind) {}
 
+  default void setKeyField(RecordAttributes.KeyField field) {}
+
   default void addHash(int routingHash) {}
 
   default void addTime(long timeMillis) {}

@@ -168,6 +168,11 @@ final class SinkPartition implements SinkWriter, SinkAnnotator, CheckpointPartic
   }
 
   @Override
+  public void setKeyField(RecordAttributes.KeyField field) {
+    openAttributes.setKeyField(field);
+  }
+
+  @Override
   public void addHash(int routingHash) {
     openAttributes.addHash(routingHash);
   }

@@ -373,37 +373,18 @@ class ReaderProtocolTest {
   }
 
   @Test
-  void readersOfMergedPartitionsStopWithACursorFromWhichNewReadersContinue() {
+  void readersOfMergedPartitionsKeepTheirKeys() {
     sendToNewGeneration(4, 0);
     Map<Integer, Cursor> cursors = new HashMap<>();
     List<String> lines = readEachPartition(4, cursors);
     cluster.sendLines(producer, createLines(100, 200));
     sendToNewGeneration(2, 200);
+    sendToNewGeneration(3, 300);
 
-    Map<Integer, Cursor> newCursors = new HashMap<>();
-    cursors.forEach(
-        (number, cursor) -> {
-          AsyncReader reader =
-              client.createReader(
-                  SINK, ReaderOptions.FOLLOW.withPartitions(Set.of(number)).withCursor(cursor));
-          assertThatThrownBy(
-                  () -> {
-                    while (true) {
-                      lines.addAll(
-                          cluster.await(reader.readNext()).orElseThrow().decode(Codecs.STRING));
-                    }
-                  })
-              .hasMessageContaining("continue in partitions [" + number / 2 + "]")
-              .satisfies(
-                  error ->
-                      newCursors.put(
-                          number / 2, Cursor.decode(error.getMessage().replaceAll(".* ", ""))));
-        });
-    assertThat(lines).containsExactlyInAnyOrderElementsOf(createLines(0, 200));
-    sendToNewGeneration(4, 300);
-    lines.addAll(readEachPartition(2, newCursors));
+    lines.addAll(readEachPartition(4, cursors));
 
-    assertThat(lines).containsExactlyInAnyOrderElementsOf(createLines(0, 400));
+    assertThat(CopyJobCluster.groupByKey(lines))
+        .isEqualTo(CopyJobCluster.groupByKey(createLines(0, 400)));
   }
 
   @Test
@@ -411,8 +392,8 @@ class ReaderProtocolTest {
     sendToNewGeneration(4, 0);
     sendToNewGeneration(2, 100);
 
-    assertThat(readEachPartition(2, new HashMap<>()))
-        .containsExactlyInAnyOrderElementsOf(createLines(0, 200));
+    assertThat(CopyJobCluster.groupByKey(readEachPartition(2, new HashMap<>())))
+        .isEqualTo(CopyJobCluster.groupByKey(createLines(0, 200)));
   }
 
   @Test
@@ -448,9 +429,7 @@ class ReaderProtocolTest {
         .isEqualTo(SinkTrimmer.OLDER_RECORDS_REMAIN);
     assertThat(cluster.readSink(SINK)).containsAll(createLines(100, 200));
 
-    for (Cursor cursor : cursors.values()) {
-      cluster.await(new SinkTrimmer(routes, SINK, cursor).trimRecords());
-    }
+    cluster.await(new SinkTrimmer(routes, SINK, List.copyOf(cursors.values())).trimRecords());
     assertThat(cluster.readSink(SINK)).isEmpty();
   }
 
