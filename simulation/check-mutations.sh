@@ -151,6 +151,10 @@ check_mutation checkpoint_omits_appended_entries AppendedEntries \
   'unloggedBytes += end - openEnd;' ''
 check_mutation filter_omits_subkeys RunEncoder \
   'addFingerprint(KeyFilter.computeFingerprint(keyFingerprint, position));' ''
+check_mutation record_overtakes_deferred_key StageInput \
+  '!deferred.hasKeyHash(keyHash)' 'true'
+check_mutation checkpoint_omits_deferred_records DeferredRecords \
+  'boolean hasRecords = recordCount > 0;' 'boolean hasRecords = false;'
 check_mutation restore_omits_timer_index TimerIndex \
   'hasEntries ? Long.MIN_VALUE : NONE' 'NONE'
 check_mutation deduplication_forgets_early HorizonDeduplicator \

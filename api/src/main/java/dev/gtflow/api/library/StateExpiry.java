@@ -45,7 +45,13 @@ public final class StateExpiry {
     return stageContext -> {
       ExpiringContext<K> context = new ExpiringContext<>(stageContext, timeToLive);
       OneInputOperator<T> operator = factory.apply(context);
-      return new ExpiringOperator<T, T>(context, operator, operator::process, operator::process);
+      return new ExpiringOperator<T, T>(
+          context,
+          operator,
+          operator::process,
+          operator::process,
+          operator::prefetch,
+          operator::prefetch);
     };
   }
 
@@ -56,7 +62,12 @@ public final class StateExpiry {
       ExpiringContext<K> context = new ExpiringContext<>(stageContext, timeToLive);
       TwoInputOperator<A, B> operator = factory.apply(context);
       return new ExpiringOperator<A, B>(
-          context, operator, operator::processFirst, operator::processSecond);
+          context,
+          operator,
+          operator::processFirst,
+          operator::processSecond,
+          operator::prefetchFirst,
+          operator::prefetchSecond);
     };
   }
 
@@ -64,7 +75,9 @@ public final class StateExpiry {
       ExpiringContext<?> context,
       Operator operator,
       Consumer<A> firstInput,
-      Consumer<B> secondInput)
+      Consumer<B> secondInput,
+      Consumer<A> firstPrefetch,
+      Consumer<B> secondPrefetch)
       implements OneInputOperator<A>, TwoInputOperator<A, B>, StateEditHandler {
     @Override
     public void process(A record) {
@@ -81,6 +94,21 @@ public final class StateExpiry {
     public void processSecond(B record) {
       context.extendLifetime();
       secondInput.accept(record);
+    }
+
+    @Override
+    public void prefetch(A record) {
+      prefetchFirst(record);
+    }
+
+    @Override
+    public void prefetchFirst(A record) {
+      firstPrefetch.accept(record);
+    }
+
+    @Override
+    public void prefetchSecond(B record) {
+      secondPrefetch.accept(record);
     }
 
     @Override

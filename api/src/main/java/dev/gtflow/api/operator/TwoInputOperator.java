@@ -5,4 +5,10 @@ public interface TwoInputOperator<A, B> extends Operator {
   void processFirst(A record);
 
   void processSecond(B record);
+
+  /** Is {@link OneInputOperator#prefetch} for the first input. */
+  default void prefetchFirst(A record) {}
+
+  /** Is {@link OneInputOperator#prefetch} for the second input. */
+  default void prefetchSecond(B record) {}
 }

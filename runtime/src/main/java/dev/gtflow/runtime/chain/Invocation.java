@@ -26,6 +26,7 @@ final class Invocation {
   final KeySampler keySampler = new KeySampler();
   final HashSampler hashSampler;
   final StageProfiler profiler;
+  final DeferredRecords deferredRecords;
 
   /** The keys of the batch that a keyed stage on the call stack is processing, if any. */
   private Object @Nullable [] activeKeys;
@@ -70,6 +71,7 @@ final class Invocation {
     this.partition = partition;
     hashRange = ownMap.getRange(partition);
     hashSampler = new HashSampler(hashRange);
+    deferredRecords = new DeferredRecords(store);
     store.setStringKeySource(this::findStringKey);
   }
 
@@ -84,6 +86,11 @@ final class Invocation {
   void activateKeys(Object[] keys, Codec<Object> keyCodec) {
     keySampler.recordBatch(keys);
     hashSampler.recordBatch(keys, keyCodec, sliceTimeMillis);
+    reactivateKeys(keys, keyCodec);
+  }
+
+  /** Like {@link #activateKeys}, for keys that the statistics have counted. */
+  void reactivateKeys(Object[] keys, Codec<Object> keyCodec) {
     activeKeys = keys;
     activeKeyIndex = 0;
     activeKeyCodec = keyCodec;
@@ -141,7 +148,10 @@ final class Invocation {
     bufferedInputs.add(input);
   }
 
-  /** One pass suffices: a flush runs with an active key, so nothing downstream buffers. */
+  /**
+   * One pass suffices: a flush runs with an active key, so nothing downstream buffers. Records may
+   * remain deferred.
+   */
   void flushInputs() {
     for (int index = 0; index < bufferedInputs.size(); index++) {
       bufferedInputs.get(index).flush();
@@ -152,6 +162,7 @@ final class Invocation {
   void flushInputsUnlessKeyed() {
     if (!hasActiveKey()) {
       flushInputs();
+      deferredRecords.processAll();
     }
   }
 

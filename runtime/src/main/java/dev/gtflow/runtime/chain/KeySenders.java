@@ -66,6 +66,10 @@ public final class KeySenders {
     senderPartition = partition;
   }
 
+  int getSender() {
+    return senderPartition;
+  }
+
   /** Checks an encoded record without processing it, and returns false if its stage will fail. */
   public boolean tryAcceptRecord(Bytes record) {
     Codec<Object> keyCodec = requireNonNull(code.keyCodec());

@@ -80,13 +80,11 @@ public final class OperatorChain {
   private final Map<String, ChainOutput> sinkOutputs = new HashMap<>();
   private final Map<String, ChainInput> sourceInputs = new HashMap<>();
   private final Map<Integer, ChainInput> channelInputs = new HashMap<>();
-
   private final Map<Integer, ChainOutput> outputsByChannelId = new HashMap<>();
   private final Map<Channel, KeySenders> keySendersByChannel = new HashMap<>();
   private final Map<Integer, Receivers> receiversByChannelId = new HashMap<>();
 
   private final Map<String, AsyncCalls> callsByStage = new LinkedHashMap<>();
-
   private final ChainCalls calls = new ChainCalls();
 
   /** Whether any stage of the job has an idle timer, which must then wait for pending calls. */
@@ -225,6 +223,11 @@ public final class OperatorChain {
     return calls;
   }
 
+  /** In event time, marks derive from the order of all records, so none is deferred. */
+  public Optional<DeferredRecords> findDeferredRecords() {
+    return marks == null ? Optional.of(invocation.deferredRecords) : Optional.empty();
+  }
+
   public long getProcessedRecordCount() {
     return invocation.processedRecordCount;
   }
@@ -309,9 +312,9 @@ public final class OperatorChain {
     return marks == null ? List.of() : marks.getProgress();
   }
 
-  /** Returns whether yielded invocations, or the results that marks have made due, remain. */
+  /** Returns whether deferred records, yielded invocations or the due results of marks remain. */
   public boolean hasResumptions() {
-    if (marks != null && marks.hasWork()) {
+    if (!invocation.deferredRecords.isEmpty() || (marks != null && marks.hasWork())) {
       return true;
     }
     for (StageRunner runner : runnersByStage.values()) {
@@ -565,7 +568,6 @@ public final class OperatorChain {
   }
 
   private ToIntFunction<Object> createRouter(ChannelPlan outbound) {
-    Channel channel = outbound.channel();
     Receivers receivers = getReceivers(outbound);
     return switch (outbound.routing()) {
       case HASH ->
@@ -576,7 +578,7 @@ public final class OperatorChain {
               outbound,
               receivers,
               rangeIndex,
-              createOriginGetter(channel),
+              createOriginGetter(outbound.channel()),
               invocation);
       case FORWARD -> record -> rangeIndex % receivers.getCount();
       case ANY, BROADCAST -> record -> ChainOutput.ANY_PARTITION;

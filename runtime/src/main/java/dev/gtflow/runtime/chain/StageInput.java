@@ -5,6 +5,8 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.internal.plan.StageCode;
 import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.runtime.run.read.BackgroundReads;
+import dev.gtflow.runtime.run.read.PagesMissingError;
 import dev.gtflow.runtime.state.KeyPrefetcher;
 import java.util.Arrays;
 import java.util.Objects;
@@ -13,17 +15,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Passes records to one input of an operator, with the record's key selected. The first keyed stage
- * on a record's path buffers it, so that the keys' state can be prefetched.
+ * on a record's path buffers it, so that the keys' state can be prefetched, and defers it while
+ * that state is read from disk.
  *
  * <p>Each operator class and input gets a copy of this class, so it must have no lambdas or nested
  * classes.
  */
-final class StageInput implements BufferedEmitter {
+final class StageInput implements BufferedEmitter, DeferredRecords.Target {
   private static final int MIN_CAPACITY = 16;
 
   private final String stageName;
   private final Invocation invocation;
   private final OneInputOperator<Object> operator;
+
+  /** The operator without its wrappers, if it has a prefetch method. */
+  private final @Nullable OneInputOperator<Object> prefetchingOperator;
+
+  private final @Nullable KeySenders senders;
   private final @Nullable Function<Object, Object> keySelector;
   private final @Nullable Codec<Object> keyCodec;
 
@@ -40,6 +48,8 @@ final class StageInput implements BufferedEmitter {
       String stageName,
       Invocation invocation,
       OneInputOperator<Object> operator,
+      @Nullable OneInputOperator<Object> prefetchingOperator,
+      @Nullable KeySenders senders,
       StageCode code,
       int inputIndex) {
     this.stageName = stageName;
@@ -47,6 +57,8 @@ final class StageInput implements BufferedEmitter {
     this.operator = operator;
     profiler = invocation.profiler;
     stageIndex = profiler.getStageIndex(stageName);
+    this.prefetchingOperator = prefetchingOperator;
+    this.senders = senders;
     keyCodec = code.keyCodec();
     hasStringKeys = Codecs.STRING.equals((Codec<?>) keyCodec);
     keySelector = keyCodec == null ? null : code.keySelectors().get(inputIndex);
@@ -89,11 +101,42 @@ final class StageInput implements BufferedEmitter {
     KeyPrefetcher prefetcher = invocation.store.getPrefetcher();
     Object[] keys = extractKeys(count, keySelector, keyCodec, prefetcher);
     prefetcher.prefetchRows(count);
-    processRecords(keys, keyCodec, prefetcher);
+    if (invocation.deferredRecords.beginBatch()) {
+      prefetcher.skipMissingKeys();
+      processOrDeferRecords(keys, keyCodec, prefetcher);
+      invocation.deferredRecords.processLoaded();
+    } else {
+      prefetcher.loadMissingKeys(count);
+      processRecords(keys, keyCodec, prefetcher);
+    }
     leaveStage(outerIndex);
 
     // Records may be views that keep their whole input batch in memory.
     records = new Object[Math.min(KeyPrefetcher.BATCH_SIZE, MIN_CAPACITY + 2 * count)];
+  }
+
+  @Override
+  public boolean tryProcessDeferred(
+      Object record, Object key, int senderPartition, boolean mayWait) {
+    Codec<Object> codec = Objects.requireNonNull(keyCodec);
+    int presentSender = getSender();
+    setSender(senderPartition);
+    invocation.reactivateKeys(new Object[] {key}, codec);
+    int outerIndex = enterStage(0);
+    try {
+      if (!trySelectKey(key, codec, !mayWait)
+          || (!mayWait && !tryPrefetch(record, invocation.store.getBackgroundReads()))) {
+        return false;
+      }
+      operator.process(record);
+      return true;
+    } catch (Exception | Error e) {
+      throw invocation.recordFailure(stageName, record, e);
+    } finally {
+      leaveStage(outerIndex);
+      invocation.deactivateKeys();
+      setSender(presentSender);
+    }
   }
 
   private int enterStage(int count) {
@@ -146,5 +189,60 @@ final class StageInput implements BufferedEmitter {
       }
     }
     invocation.deactivateKeys();
+  }
+
+  private void processOrDeferRecords(Object[] keys, Codec<Object> codec, KeyPrefetcher prefetcher) {
+    DeferredRecords deferred = invocation.deferredRecords;
+    BackgroundReads reads = invocation.store.getBackgroundReads();
+    invocation.activateKeys(keys, codec);
+    for (int index = 0; index < keys.length; index++) {
+      try {
+        invocation.activeKeyIndex = index;
+        int keyHash = prefetcher.getKeyHash(index);
+        if (!deferred.hasKeyHash(keyHash)
+            && (prefetcher.trySelectKey(index)
+                || trySelectKey(keys[index], codec, prefetcher.isProbablyMissing(index)))
+            && tryPrefetch(records[index], reads)) {
+          operator.process(records[index]);
+        } else {
+          deferred.addRecord(keyHash, this, records[index], keys[index], getSender());
+        }
+      } catch (Exception | Error e) {
+        throw invocation.recordFailure(stageName, records[index], e);
+      }
+    }
+    invocation.deactivateKeys();
+  }
+
+  private boolean trySelectKey(Object key, Codec<Object> codec, boolean loadsInBackground) {
+    Text encoded = invocation.encodeKey(key, codec);
+    boolean isLoaded = !loadsInBackground || invocation.store.tryLoadKey(encoded);
+    if (isLoaded) {
+      invocation.selectKey(encoded);
+    }
+    return isLoaded;
+  }
+
+  private boolean tryPrefetch(Object record, BackgroundReads reads) {
+    if (prefetchingOperator == null) {
+      return true;
+    }
+    reads.beginAttempt();
+    try {
+      prefetchingOperator.prefetch(record);
+    } catch (PagesMissingError | Exception e) {
+      // The attempt knows of missing pages. An exception recurs in process, if it matters.
+    }
+    return reads.endAttempt();
+  }
+
+  private int getSender() {
+    return senders == null ? KeySenders.UNKNOWN_SENDER : senders.getSender();
+  }
+
+  private void setSender(int partition) {
+    if (senders != null) {
+      senders.setSender(partition);
+    }
   }
 }

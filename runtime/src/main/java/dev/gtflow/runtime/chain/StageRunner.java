@@ -6,6 +6,7 @@ import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.graph.StateSpec;
 import dev.gtflow.api.internal.operator.InternalStates;
+import dev.gtflow.api.internal.operator.OperatorCallbacks;
 import dev.gtflow.api.internal.operator.RestoreHandler;
 import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.api.internal.operator.VersionTable;
@@ -135,6 +136,8 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
         stage.inputs().size() == 1
             ? (OneInputOperator<Object>) operator
             : ADAPTERS.createInstance(operator, inputIndex, operator, inputIndex);
+    OneInputOperator<Object> prefetchingInput =
+        OperatorCallbacks.hasPrefetch(operator) ? input : null;
     if (senders != null) {
       keySenders.add(senders);
       input = senders.wrapOperator(input);
@@ -146,6 +149,8 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
             stage.name(),
             invocation,
             applyGuard(input, code.inputCodecs().get(inputIndex)),
+            prefetchingInput,
+            senders,
             code,
             inputIndex);
     if (stage.key().isPresent()) {

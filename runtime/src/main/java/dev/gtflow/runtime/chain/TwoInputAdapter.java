@@ -21,4 +21,13 @@ final class TwoInputAdapter implements OneInputOperator<Object> {
       operator.processSecond(record);
     }
   }
+
+  @Override
+  public void prefetch(Object record) {
+    if (inputIndex == 0) {
+      operator.prefetchFirst(record);
+    } else {
+      operator.prefetchSecond(record);
+    }
+  }
 }

@@ -132,10 +132,10 @@ public final class LargeCollection extends CollectionBounds {
    * they exceed {@code maxBytes}, so that no further lookup need read.
    */
   public void tryLoadEntries(StoredEntries stored, long maxBytes) {
-    if (readCount > LOADING_READ_COUNT || readCount++ < LOADING_READ_COUNT) {
+    if (readCount != LOADING_READ_COUNT) {
+      readCount = (byte) Math.min(readCount + 1, LOADING_READ_COUNT + 1);
       return;
     }
-    mirrorsStoredEntries = true;
     long limitBytes = pages.getHeapBytes() + maxBytes;
     stored.scanEntries(
         Subkeys.createLowest(minStoredPosition),
@@ -145,9 +145,11 @@ public final class LargeCollection extends CollectionBounds {
           if (mayBeStored(position) && findEntry(subkey, position) == null) {
             putEntry(0, subkey, position, value);
           }
-          mirrorsStoredEntries = pages.getHeapBytes() <= limitBytes;
-          return mirrorsStoredEntries;
+          return pages.getHeapBytes() <= limitBytes;
         });
+    // An attempt that misses a page ends the scan with an error, and is repeated.
+    mirrorsStoredEntries = pages.getHeapBytes() <= limitBytes;
+    readCount++;
   }
 
   /**

@@ -4,7 +4,10 @@ import dev.gtflow.api.codec.Text;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The entries that runs hold for one collection. Reads may block. */
+/**
+ * The entries that runs hold for one collection. Reads may block or, within a prefetch, throw an
+ * error, which must leave the collection usable.
+ */
 public interface StoredEntries {
   /**
    * Receives the changes of one collection: in order, with a range deletion at its first position.

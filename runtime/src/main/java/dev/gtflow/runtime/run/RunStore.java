@@ -15,6 +15,7 @@ import dev.gtflow.runtime.run.format.RunWriter;
 import dev.gtflow.runtime.run.manifest.Manifest;
 import dev.gtflow.runtime.run.manifest.RunLocation;
 import dev.gtflow.runtime.run.manifest.RunLocation.Logged;
+import dev.gtflow.runtime.run.read.BackgroundReads;
 import dev.gtflow.runtime.run.read.EntryCursor;
 import dev.gtflow.runtime.run.read.ExpiryTimes;
 import dev.gtflow.runtime.run.read.Lookup;
@@ -253,6 +254,10 @@ public final class RunStore {
   /** Sets the results of {@code lookups}, whose pages are read in parallel. It may block. */
   public void lookUp(List<Lookup> lookups) {
     reader.lookUp(lookups);
+  }
+
+  public BackgroundReads getBackgroundReads() {
+    return reader.getBackgroundReads();
   }
 
   /** Iterates from {@code from} up to, but excluding, {@code to} or the column's end. */

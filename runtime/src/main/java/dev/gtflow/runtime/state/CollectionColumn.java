@@ -73,12 +73,14 @@ final class CollectionColumn extends UpdatedColumn implements ConvertibleColumn 
       return null;
     }
     long previousBytes = cell.getHeapBytes();
-    if (cell.size > 0 && cell.size <= MAX_LOADED_ENTRY_COUNT && cell.needsRead(subkey)) {
-      cell.tryLoadEntries(stored, MAX_LOADED_BYTES);
+    try {
+      if (cell.size > 0 && cell.size <= MAX_LOADED_ENTRY_COUNT && cell.needsRead(subkey)) {
+        cell.tryLoadEntries(stored, MAX_LOADED_BYTES);
+      }
+      return cell.findValue(subkey, stored);
+    } finally {
+      finishRead(cell, previousBytes);
     }
-    Text value = cell.findValue(subkey, stored);
-    finishRead(cell, previousBytes);
-    return value;
   }
 
   /** Returns the entry count of a map or list. */

@@ -6,6 +6,7 @@ import dev.gtflow.api.codec.Text;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.run.read.EntryCursor;
 import dev.gtflow.runtime.run.read.Lookup;
+import dev.gtflow.runtime.run.read.PagesMissingError;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -168,8 +169,13 @@ final class KeyCache {
       }
     }
     if (!lookups.isEmpty()) {
+      try {
+        stored.runs().lookUp(lookups);
+      } catch (PagesMissingError e) {
+        missingSlots.forEach(store.getTable()::remove);
+        throw e;
+      }
       getMeter().countMisses(lookups.size());
-      stored.runs().lookUp(lookups);
     }
     for (int index = 0; index < missingSlots.size(); index++) {
       int slot = missingSlots.get(index);

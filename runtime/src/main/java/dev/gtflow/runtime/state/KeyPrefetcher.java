@@ -89,16 +89,16 @@ public final class KeyPrefetcher {
     }
     loadedBits = bits;
     store.cache.getMeter().countAccesses(keyCount);
-    if (!store.cache.isComplete()) {
-      loadMissingKeys(keyCount);
-    }
   }
 
   /** Reads the keys that are not in memory in parallel, instead of one for each record. */
-  private void loadMissingKeys(int keyCount) {
+  public void loadMissingKeys(int keyCount) {
+    if (store.cache.isComplete()) {
+      return;
+    }
     List<Text> keys = new ArrayList<>();
     for (int index = 0; index < keyCount; index++) {
-      if (!table.hasKeyWords(slots[index], firstWords[index], secondWords[index])) {
+      if (isProbablyMissing(index)) {
         Text key =
             KeyTable.isLongKey(secondWords[index])
                 ? longKeysByIndex.get(index)
@@ -111,6 +111,19 @@ public final class KeyPrefetcher {
     }
     longKeysByIndex.clear();
     store.cache.loadKeys(keys);
+  }
+
+  /** Replaces {@link #loadMissingKeys} if the caller loads the keys. */
+  public void skipMissingKeys() {
+    longKeysByIndex.clear();
+  }
+
+  public boolean isProbablyMissing(int index) {
+    return !table.hasKeyWords(slots[index], firstWords[index], secondWords[index]);
+  }
+
+  public int getKeyHash(int index) {
+    return hashes[index];
   }
 
   /**

@@ -13,6 +13,7 @@ import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.runtime.collection.StoredEntries;
 import dev.gtflow.runtime.run.RunContext;
 import dev.gtflow.runtime.run.compaction.RunSettings;
+import dev.gtflow.runtime.run.read.BackgroundReads;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -234,6 +235,15 @@ public final class KeyedStore {
 
   public KeyPrefetcher getPrefetcher() {
     return prefetcher;
+  }
+
+  public BackgroundReads getBackgroundReads() {
+    return cache.getStoredKeys().runs().getBackgroundReads();
+  }
+
+  /** Brings an encoded key into memory, as one {@link BackgroundReads#tryRun}. */
+  public boolean tryLoadKey(Text key) {
+    return cache.isComplete() || getBackgroundReads().tryRun(() -> cache.loadKeys(List.of(key)));
   }
 
   /**

@@ -10,6 +10,7 @@ import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.chain.DeferredRecords;
 import dev.gtflow.runtime.chain.KeyImage;
 import dev.gtflow.runtime.chain.OperatorChain;
 import dev.gtflow.runtime.chain.StateNames;
@@ -39,6 +40,11 @@ public final class ChainDriver implements TaskComponent {
   private static final Logger LOG = LoggerFactory.getLogger(ChainDriver.class);
   private static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** A slice ends with a wait for its last reads, so it lasts this many such waits. */
+  private static final int SLICE_TO_DRAIN_RATIO = 8;
+
+  private static final long MAX_TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
   /** Also ends a time slice where time stands still, as in a simulation. */
   private static final int MAX_ROUNDS_PER_SLICE = 4096;
 
@@ -67,6 +73,7 @@ public final class ChainDriver implements TaskComponent {
   private final KeyedStore store;
   private final OperatorChain chain;
 
+  private final Optional<DeferredRecords> deferredRecords;
   private final InputSelector selector;
 
   /** Null unless an idle timer has a long timeout. */
@@ -102,6 +109,7 @@ public final class ChainDriver implements TaskComponent {
         new OperatorChain(
             spec.plan(), spec.group().id(), spec.id().partition(), code, ports, store);
 
+    deferredRecords = chain.findDeferredRecords();
     flushWaiters = new FlushWaiters(chain.getCalls());
     lastOpenNanos = loop.nowNanos();
     selector = new InputSelector(spec, phase, chain, ports, store.getNodeMemory());
@@ -217,7 +225,12 @@ public final class ChainDriver implements TaskComponent {
         ports.getWatermark().pollIfDue();
       }
     }
+    deferredRecords.ifPresent(records -> records.begin(loop::nowNanos));
     runTimeSlice();
+    if (deferredRecords.isPresent() && deferredRecords.get().end()) {
+      // They may have set timers, or have held up other work.
+      scheduleContinuation();
+    }
     if (interruptions != null) {
       interruptions.storeIfDue();
     }
@@ -229,7 +242,7 @@ public final class ChainDriver implements TaskComponent {
       lastOpenNanos = startNanos;
     }
     wasOpen = selector.getPhase().isOpen();
-    long deadlineNanos = startNanos + TIME_SLICE_NANOS;
+
     // The completion of the checkpoint is an action on the loop, so it resumes the work.
     for (int round = 1; !store.isCheckpointNeeded(); round++) {
       JobThread.awaitFreeHeap();
@@ -239,11 +252,17 @@ public final class ChainDriver implements TaskComponent {
         scheduleWakeUp();
         return;
       }
-      if (round == MAX_ROUNDS_PER_SLICE || loop.nowNanos() >= deadlineNanos) {
+      if (round == MAX_ROUNDS_PER_SLICE || loop.nowNanos() - startNanos >= computeSliceNanos()) {
         scheduleContinuation();
         return;
       }
     }
+  }
+
+  private long computeSliceNanos() {
+    long drainNanos = deferredRecords.isPresent() ? deferredRecords.get().estimateDrainNanos() : 0;
+    return Math.max(
+        TIME_SLICE_NANOS, Math.min(MAX_TIME_SLICE_NANOS, SLICE_TO_DRAIN_RATIO * drainNanos));
   }
 
   /** Completes when no operator has work or calls left over from the input processed so far. */

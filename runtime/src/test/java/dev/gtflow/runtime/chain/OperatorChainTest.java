@@ -511,7 +511,7 @@ class OperatorChainTest {
   }
 
   /** An environment whose sinks all write to one list. */
-  private static final class Sink implements ChainEnvironment, ChainOutput {
+  static final class Sink implements ChainEnvironment, ChainOutput {
     final List<String> records = new ArrayList<>();
     int capacity = Integer.MAX_VALUE;
     long timeMillis;

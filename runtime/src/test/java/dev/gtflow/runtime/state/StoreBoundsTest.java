@@ -161,6 +161,7 @@ class StoreBoundsTest {
     for (int round = 0; round < 4; round++) {
       prefetcher.trySetKey(0, "key1");
       prefetcher.prefetchRows(1);
+      prefetcher.loadMissingKeys(1);
     }
     task.writeCheckpoint();
 

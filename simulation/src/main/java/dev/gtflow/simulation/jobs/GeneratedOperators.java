@@ -76,9 +76,17 @@ final class GeneratedOperators {
       KeyedContext<String> context, boolean isReordered) {
     KeyStates states = KeyStates.requestStates(context, isReordered);
     Emitter<Item> output = context.getEmitter(ITEMS);
-    return item -> {
-      output.emit(runProgram(states, item));
-      requirePositiveSequence(item);
+    return new OneInputOperator<>() {
+      @Override
+      public void prefetch(Item item) {
+        StateProgram.runReads(states, item.digest(), Math.abs(item.sequence()));
+      }
+
+      @Override
+      public void process(Item item) {
+        output.emit(runProgram(states, item));
+        requirePositiveSequence(item);
+      }
     };
   }
 

@@ -110,6 +110,14 @@ final class StateProgram {
     return program.digest;
   }
 
+  /** Runs a few reads that {@code seed} selects, which the runtime may abort at any page. */
+  static void runReads(KeyStates states, long seed, long time) {
+    StateProgram program = new StateProgram(states, seed, time);
+    for (int count = program.random.nextInt(MAX_OPERATION_COUNT); count > 0; count--) {
+      program.runOperation(READS.get(program.random.nextInt(READS.size())));
+    }
+  }
+
   /** The timer fires only after the last event time, and must then have its stored deadline. */
   static void checkTimer(long timeMillis) {
     if (timeMillis < DISTANT_MILLIS) {

@@ -26,7 +26,10 @@ public final class ExtentRangeReader {
   public static final Shard MISSING_SHARD = new Shard(-1, 0, Bytes.EMPTY);
 
   private static final Logger LOG = LoggerFactory.getLogger(ExtentRangeReader.class);
-  private static final int MAX_LOOP_COUNT = 16;
+
+  /** Allows 12,000 reads a second at 10 ms. */
+  private static final int MAX_LOOP_COUNT = 128;
+
   private static final int MAX_QUEUED_READ_COUNT = 1 << 14;
 
   /** By then the caller has asked again, and an overloaded disk must not serve both requests. */
@@ -37,6 +40,11 @@ public final class ExtentRangeReader {
 
   /** Longer reads are read-ahead, which must not delay a blocked task or count as slow. */
   private static final int MAX_PAGE_BYTES = 32 << 10;
+
+  /** One read in a hundred that takes milliseconds makes the mean exceed a cached read. */
+  private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  private static final int MEAN_SAMPLE_COUNT = 64;
 
   private static final long NO_PAGE = -1;
 
@@ -82,7 +90,7 @@ public final class ExtentRangeReader {
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // A lost sample does no harm.
   private void recordPageNanos(long pageNanos) {
-    meanPageNanos += (Math.min(pageNanos, 8 * CACHED_READ_NANOS) - meanPageNanos) / 8;
+    meanPageNanos += (Math.min(pageNanos, MAX_SAMPLE_NANOS) - meanPageNanos) / MEAN_SAMPLE_COUNT;
   }
 
   private synchronized boolean tryEnqueue(List<ShardRange> ranges, ObjIntConsumer<Shard> callback) {

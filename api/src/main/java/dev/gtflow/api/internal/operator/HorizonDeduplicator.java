@@ -54,6 +54,11 @@ public final class HorizonDeduplicator<T, I> implements OneInputOperator<T> {
   }
 
   @Override
+  public void prefetch(T record) {
+    idsByTime.get(spec.timeSelector.applyAsLong(record), spec.idSelector.apply(record));
+  }
+
+  @Override
   public void process(T record) {
     long timeMillis = spec.timeSelector.applyAsLong(record);
     long minMillis =

@@ -50,6 +50,14 @@ final class DeduplicatingJoin implements Join<Reading> {
   }
 
   @Override
+  public void prefetchFirst(Reading reading) {
+    long ageMs = horizon.get(Horizon.NEWEST_MS) - reading.event().timeMs();
+    if (ageMs >= 0 && ageMs <= dedupMs) {
+      rememberedEvents.contains(reading.computeId());
+    }
+  }
+
+  @Override
   public void processSecond(Plan plan) {
     join.processSecond(plan);
   }

@@ -37,6 +37,11 @@ final class RetiringJoin<T> implements TwoInputOperator<T, Plan> {
   }
 
   @Override
+  public void prefetchFirst(T event) {
+    join.prefetchFirst(event);
+  }
+
+  @Override
   public void processSecond(Plan plan) {
     join.processSecond(plan);
     restartTimerIfParked();

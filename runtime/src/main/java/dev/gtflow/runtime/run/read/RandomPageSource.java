@@ -30,11 +30,24 @@ final class RandomPageSource extends PageSource {
     }
   }
 
+  /** What a read does about a page that is in no cache. */
+  private enum Mode {
+    WAITING,
+    ATTEMPTING,
+    /** The attempt has missed a page. */
+    ABORTED
+  }
+
   private final RunFetcher fetcher;
   private final PageCache cache;
   private final long maxRecentBytes;
   private final Map<Span, RecentPage> recentPages = new LinkedHashMap<>(16, 0.75f, true);
   private final Set<Span> missingPages = new LinkedHashSet<>();
+
+  /** The pages that attempts have missed. */
+  private final Set<Span> postponedPages = new LinkedHashSet<>();
+
+  private Mode mode = Mode.WAITING;
   private long recentBytes;
   private long loadNumber;
   private long readPageCount;
@@ -84,21 +97,56 @@ final class RandomPageSource extends PageSource {
   void awaitPages(ReadWaiter waiter) {
     List<Span> spans = List.copyOf(missingPages);
     missingPages.clear();
-    List<Bytes> pages = waiter.runRead(onStall -> fetcher.readLocalPages(spans, onStall));
-    if (pages.size() < spans.size()) {
-      CompletableFuture<List<Bytes>> read =
-          fetcher.fetchPages(spans.subList(pages.size(), spans.size()));
+    List<Bytes> pages =
+        waiter.runRead(onStall -> fetcher.readLocalPages(spans, mode == Mode.WAITING, onStall));
+    List<Span> remaining = spans.subList(pages.size(), spans.size());
+    if (!remaining.isEmpty() && mode == Mode.WAITING) {
+      CompletableFuture<List<Bytes>> read = fetcher.fetchPages(remaining);
       waiter.await(read);
       pages.addAll(read.join());
     }
+    if (!pages.isEmpty()) {
+      addPages(spans, pages);
+    }
+    if (pages.size() < spans.size()) {
+      postponedPages.addAll(remaining);
+      mode = Mode.ABORTED;
+      throw new PagesMissingError();
+    }
+  }
+
+  /** Adds the pages of the first spans. */
+  void addPages(List<Span> spans, List<Bytes> pages) {
     loadNumber++;
-    readPageCount += spans.size();
-    for (int i = 0; i < spans.size(); i++) {
+    readPageCount += pages.size();
+    for (int i = 0; i < pages.size(); i++) {
       // A remote page is a view of a frame that may hold many others.
-      recentPages.put(spans.get(i), new RecentPage(pages.get(i).compact(), loadNumber));
-      recentBytes += spans.get(i).length();
+      if (recentPages.put(spans.get(i), new RecentPage(pages.get(i).compact(), loadNumber))
+          == null) {
+        recentBytes += spans.get(i).length();
+      }
     }
     evictPages(loadNumber - RETAINED_LOAD_COUNT);
+  }
+
+  void beginAttempt() {
+    mode = Mode.ATTEMPTING;
+  }
+
+  boolean endAttempt() {
+    boolean isComplete = mode == Mode.ATTEMPTING;
+    mode = Mode.WAITING;
+    return isComplete;
+  }
+
+  int getPostponedPageCount() {
+    return postponedPages.size();
+  }
+
+  List<Span> takePostponedPages() {
+    List<Span> spans = List.copyOf(postponedPages);
+    postponedPages.clear();
+    return spans;
   }
 
   /** Lets go of the pages that were retained for a read that has ended. */

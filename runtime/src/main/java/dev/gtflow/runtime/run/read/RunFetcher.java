@@ -45,9 +45,10 @@ public final class RunFetcher {
 
   /**
    * Reads the first pages from this server's disk, as far as that is faster than {@link
-   * #fetchPages}. It blocks, and returns a mutable list.
+   * #fetchPages}. Unless {@code mayWait}, that requires them to be in the page cache. It blocks,
+   * and returns a mutable list.
    */
-  List<Bytes> readLocalPages(List<Span> spans, Runnable onStall) {
+  List<Bytes> readLocalPages(List<Span> spans, boolean mayWait, Runnable onStall) {
     List<Bytes> pages = new ArrayList<>(spans.size());
     List<EntryRange> ranges = new ArrayList<>(2);
     for (Span span : spans) {
@@ -55,7 +56,8 @@ public final class RunFetcher {
       addRanges(span, ranges);
       List<Bytes> parts = new ArrayList<>(ranges.size());
       for (EntryRange range : ranges) {
-        int pendingCount = spans.size() - pages.size() + ranges.size() / 2;
+        int pendingCount =
+            mayWait ? spans.size() - pages.size() + ranges.size() / 2 : Integer.MAX_VALUE;
         Bytes part = reader.tryReadLocalRange(range, pendingCount, onStall);
         if (part == null) {
           return pages;

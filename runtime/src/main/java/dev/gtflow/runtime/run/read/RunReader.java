@@ -30,6 +30,7 @@ public final class RunReader {
   private final RunFetcher fetcher;
   private final PageCache cache;
   private final RandomPageSource source;
+  private final BackgroundReads backgroundReads;
   private final ReadWaiter waiter;
   private final ExpiryTimes expiryTimes;
   private final int blockBytes;
@@ -56,6 +57,11 @@ public final class RunReader {
     this.expiryTimes = expiryTimes;
     this.blockBytes = blockBytes;
     source = new RandomPageSource(fetcher, cache, (long) RECENT_PAGE_COUNT * pageBytes);
+    backgroundReads = new BackgroundReads(fetcher, source, waiter);
+  }
+
+  public BackgroundReads getBackgroundReads() {
+    return backgroundReads;
   }
 
   /** Returns the references, newest first. */
@@ -163,8 +169,7 @@ public final class RunReader {
       isBlocked |= probe != Probe.UNMENTIONED;
       lookup.referenceIndex = isBlocked ? lookup.referenceIndex : i + 1;
       // The newest run of a key normally has its entry without a subkey. Runs whose bounds include
-      // a
-      // subkey may well lack it, so those are read at once.
+      // a subkey may well lack it, so those are read at once.
       if (probe == Probe.MISSING_DATA && !lookup.hasSubkey) {
         break;
       }
