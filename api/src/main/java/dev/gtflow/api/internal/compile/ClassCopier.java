@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each class of job code its own copy of the class that calls it. The JIT compiler profiles
@@ -38,7 +39,7 @@ public final class ClassCopier<T> {
 
   /** Instantiates the copy for the class of {@code callee} and one of its inputs. */
   @SuppressWarnings("unchecked") // A copy has the interfaces of the template.
-  public T createInstance(Object callee, int inputIndex, Object... arguments) {
+  public T createInstance(Object callee, int inputIndex, @Nullable Object... arguments) {
     try {
       return (T)
           constructorsByCallee
