@@ -84,7 +84,7 @@ final class Benchmark {
       throw new IllegalArgumentException(
           "--outage-start plus --outage-duration must be below --warmup plus --duration");
     }
-    if (hasFaults() && !hasLocalCluster) {
+    if (faults.hasFaults() && !hasLocalCluster) {
       throw new IllegalArgumentException("--fault cannot be combined with --config");
     }
   }
@@ -137,7 +137,7 @@ final class Benchmark {
       faultThread.join();
       if (listViolations(run).isEmpty()
           && load.retentionSeconds == 0
-          && (isRereadRequested || hasFaults())) {
+          && (isRereadRequested || faults.hasFaults())) {
         run.verifyHistory();
       }
       List<String> violations = listViolations(run);
@@ -197,17 +197,13 @@ final class Benchmark {
     }
   }
 
-  private boolean hasFaults() {
-    return faults.kind != FaultSchedule.Kind.NONE;
-  }
-
   /**
    * Returns 0 if unknown: a node's counter is lost with the node, and a scrape enlarges a worker.
    */
   private long fetchNetworkBytes(JobHandle job, @Nullable ResourceMeter meter) throws IOException {
     return meter == null
             || meter.hasWorkers()
-            || hasFaults()
+            || faults.hasFaults()
             || job.getConfig().tlsAuthority().isPresent()
         ? 0
         : meter.fetchReceivedBytes(job.getConfig().token());

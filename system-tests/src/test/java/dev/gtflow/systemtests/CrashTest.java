@@ -74,7 +74,7 @@ class CrashTest {
     for (int start : List.of(0, minorityCount)) {
       List<LocalNode> minority = nodes.subList(start, start + minorityCount);
       scenario.waitForFullTolerance();
-      scenario.assertProgress(scenario.destroyNodes(minority), MINORITY_LIMIT);
+      scenario.assertProgress(scenario.faults.destroyNodes(minority), MINORITY_LIMIT);
       scenario.assertProgress(scenario.faults.startNodes(minority));
     }
     scenario.assertExactHistory();
@@ -89,7 +89,7 @@ class CrashTest {
     scenario.faults.killNodes(nodes.subList(0, 3));
     Thread.sleep(10_000);
     // Whatever the minority acknowledged alone is now lost, and would be missing from the output.
-    scenario.destroyNodes(nodes.subList(3, 5));
+    scenario.faults.destroyNodes(nodes.subList(3, 5));
     scenario.assertProgress(scenario.faults.startNodes(nodes.subList(0, 3)));
     scenario.assertExactHistory();
   }
@@ -101,7 +101,7 @@ class CrashTest {
     scenario.startCluster(ClusterLayout.withFreePorts(8, 5), Map.of("tls", "true"));
     scenario.startSteadyLoad(isFusionEnabled);
     FaultSchedule schedule = new FaultSchedule();
-    schedule.kind = FaultSchedule.Kind.RANDOM;
+    schedule.kinds = List.of(FaultSchedule.Kind.RANDOM);
     schedule.nodeCount = 2;
     schedule.durationSeconds = 5;
     schedule.intervalSeconds = 5;

@@ -53,7 +53,7 @@ class DiskDamageTest {
     // Afterwards, only what repair has copied remains.
     for (LocalNode healthy : nodes.subList(1, 3)) {
       scenario.waitForFullTolerance();
-      scenario.assertProgress(scenario.destroyNodes(List.of(healthy)));
+      scenario.assertProgress(scenario.faults.destroyNodes(List.of(healthy)));
       scenario.faults.startNodes(List.of(healthy));
     }
     scenario.assertExactHistory();
@@ -67,7 +67,7 @@ class DiskDamageTest {
     scenario.faults.startNodes(List.of(node));
     scenario.waitForFullTolerance();
     Thread.sleep(5000);
-    scenario.destroyNodes(List.of(node));
+    scenario.faults.destroyNodes(List.of(node));
     copyFiles(backupDirectory, node.dataDirectory());
   }
 

@@ -83,11 +83,12 @@ class OperationsTest {
     scenario.startSteadyLoad(true);
     List<LocalNode> controller = scenario.faults.selectNodes(FaultTarget.CONTROLLER, 1);
     removeNode(controller.get(0));
-    scenario.destroyNodes(controller);
+    scenario.faults.destroyNodes(controller);
     List<LocalNode> failed = scenario.faults.selectNodes(FaultTarget.ANY, 1);
-    scenario.destroyNodes(failed);
+    scenario.faults.destroyNodes(failed);
     removeNode(failed.get(0));
-    scenario.assertProgress(scenario.destroyNodes(scenario.faults.selectNodes(FaultTarget.ANY, 1)));
+    scenario.assertProgress(
+        scenario.faults.destroyNodes(scenario.faults.selectNodes(FaultTarget.ANY, 1)));
     scenario.assertExactHistory();
   }
 
@@ -103,7 +104,7 @@ class OperationsTest {
           Scenario.REPAIR_TIMEOUT,
           () -> scenario.job.fetchStatus().tolerance().present() == 2);
       scenario.assertProgress(
-          scenario.destroyNodes(scenario.faults.selectNodes(FaultTarget.ANY, 2)));
+          scenario.faults.destroyNodes(scenario.faults.selectNodes(FaultTarget.ANY, 2)));
       scenario.assertExactHistory();
     } finally {
       scenario.cluster.killNodes(added);

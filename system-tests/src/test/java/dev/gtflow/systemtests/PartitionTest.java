@@ -43,7 +43,7 @@ class PartitionTest {
   @Test
   void minorityAcknowledgesNothingThatItsDestructionLoses() throws Exception {
     isolateMinority();
-    scenario.destroyNodes(minority);
+    scenario.faults.destroyNodes(minority);
     scenario.assertExactHistory();
   }
 

@@ -31,7 +31,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import org.agrona.CloseHelper;
-import org.agrona.IoUtil;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
@@ -125,13 +124,6 @@ final class Scenario implements AfterEachCallback {
 
   void assertProgress(StallWindow window) throws Exception {
     assertProgress(window, PROGRESS_LIMIT);
-  }
-
-  /** Kills nodes and deletes their disks. */
-  StallWindow destroyNodes(List<LocalNode> nodes) throws IOException {
-    StallWindow window = faults.killNodes(nodes);
-    nodes.forEach(node -> IoUtil.delete(node.dataDirectory().toFile(), false));
-    return window;
   }
 
   void waitForFullTolerance() throws Exception {

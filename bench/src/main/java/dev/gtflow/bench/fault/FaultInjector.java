@@ -3,21 +3,25 @@ package dev.gtflow.bench.fault;
 import dev.gtflow.bench.check.OutputRecord;
 import dev.gtflow.bench.load.JobHandle;
 import dev.gtflow.bench.load.LoadRun;
+import dev.gtflow.bench.measure.MemoryMeter;
 import dev.gtflow.bench.measure.StallWindow;
 import dev.gtflow.cli.local.LocalCluster;
 import dev.gtflow.cli.local.LocalNode;
 import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.JobSummary;
 import dev.gtflow.protocol.admin.TaskSummary;
+import dev.gtflow.protocol.admin.UpgradeOptions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.agrona.IoUtil;
 
 /** Fails and restores nodes of a local cluster under load. Each action opens a stall window. */
 public final class FaultInjector {
@@ -71,6 +75,49 @@ public final class FaultInjector {
     StallWindow window = openFaultWindow("terminate", nodes, fetchStatus());
     cluster.terminateNodes(nodes);
     return window;
+  }
+
+  /** Kills nodes and deletes their disks. */
+  public StallWindow destroyNodes(List<LocalNode> nodes) throws IOException {
+    StallWindow window = killNodes(nodes);
+    nodes.forEach(node -> IoUtil.delete(node.dataDirectory().toFile(), false));
+    return window;
+  }
+
+  void restartWithoutPageCache() throws IOException, InterruptedException {
+    openWindow("cold restart", "of all nodes");
+    failovers.expectFailovers(listIds(cluster.getNodes()));
+    cluster.killNodes(cluster.getNodes());
+    for (LocalNode node : cluster.getNodes()) {
+      MemoryMeter.evictFiles(node);
+    }
+    cluster.startNodes(cluster.getNodes());
+  }
+
+  void upgradeJob() {
+    openWindow("upgrade", "of the job");
+    job.getAdmin().upgradeJob(job.getName(), UpgradeOptions.DEFAULT).join();
+  }
+
+  void doublePartitions(FaultTarget target) {
+    int partitionCount = 2 * job.listTasks(fetchStatus(), target.getStageName()).size();
+    openWindow("repartitioning", "to " + partitionCount);
+    job.getAdmin().repartitionJob(job.getName(), Optional.of(partitionCount), Map.of()).join();
+  }
+
+  /** Waits until {@code endNanos} at most, and returns a line for the report. */
+  String measureRepair(long endNanos) throws InterruptedException {
+    long startNanos = run.getClock().getElapsedNanos();
+    while (run.getClock().getElapsedNanos() < endNanos) {
+      ClusterStatus.FaultTolerance tolerance = fetchStatus().tolerance();
+      if (tolerance.present() >= tolerance.configured()) {
+        return "full tolerance %d s after the start of an empty server"
+            .formatted(
+                TimeUnit.NANOSECONDS.toSeconds(run.getClock().getElapsedNanos() - startNanos));
+      }
+      TimeUnit.SECONDS.sleep(1);
+    }
+    return "full tolerance was not reached before the end of the measurement";
   }
 
   public StallWindow restartNodes(List<LocalNode> nodes) throws IOException, InterruptedException {

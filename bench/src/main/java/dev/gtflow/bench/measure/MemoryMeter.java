@@ -16,11 +16,14 @@ import java.util.function.Consumer;
 
 /**
  * Samples each node's memory, which is its resident size plus the page cache of its files, and its
- * disk use. Above a limit it evicts the node's files from the page cache, so that a machine's spare
+ * disk use. Near a limit it evicts the node's files from the page cache, so that a machine's spare
  * memory does not serve the node's reads. It needs {@code fincore} and GNU {@code dd}.
  */
 public final class MemoryMeter implements AutoCloseable {
-  private static final long SAMPLE_INTERVAL_MILLIS = 500;
+  private static final long SAMPLE_INTERVAL_MILLIS = 200;
+
+  /** Eviction frees this fraction of the limit for what a node reads and writes until the next. */
+  private static final int HEADROOM_DIVISOR = 8;
 
   /** The highest values of any one node in any sample, taken before that sample's eviction. */
   private record Peaks(long memoryBytes, long residentBytes, long cachedBytes, long storedBytes) {
@@ -41,6 +44,14 @@ public final class MemoryMeter implements AutoCloseable {
     this.limitBytes = limitBytes;
     executor.scheduleWithFixedDelay(
         () -> sampleNodes(failureListener), 0, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  public static void evictFiles(LocalNode node) throws IOException {
+    for (CachedFile cached : measureFiles(ResourceMeter.listDataFiles(node))) {
+      if (cached.cachedBytes() > 0) {
+        evictFile(cached.file());
+      }
+    }
   }
 
   public synchronized void resetPeaks() {
@@ -84,10 +95,10 @@ public final class MemoryMeter implements AutoCloseable {
     long cachedBytes = cachedFiles.stream().mapToLong(CachedFile::cachedBytes).sum();
     long residentBytes = cluster.findProcess(node).map(ResourceMeter::readResidentBytes).orElse(0L);
     recordSample(residentBytes, cachedBytes, files.stream().mapToLong(File::length).sum());
-    long excessBytes = residentBytes + cachedBytes - limitBytes;
+    long excessBytes = residentBytes + cachedBytes - limitBytes + limitBytes / HEADROOM_DIVISOR;
     for (CachedFile cached : cachedFiles) {
       if (excessBytes > 0 && cached.cachedBytes() > 0) {
-        runCommand(List.of("dd", "if=" + cached.file(), "iflag=nocache", "count=0"));
+        evictFile(cached.file());
         excessBytes -= cached.cachedBytes();
       }
     }
@@ -100,6 +111,10 @@ public final class MemoryMeter implements AutoCloseable {
             Math.max(peaks.residentBytes(), residentBytes),
             Math.max(peaks.cachedBytes(), cachedBytes),
             Math.max(peaks.storedBytes(), storedBytes));
+  }
+
+  private static void evictFile(File file) throws IOException {
+    runCommand(List.of("dd", "if=" + file, "iflag=nocache", "count=0"));
   }
 
   /** Returns the files that still exist, the least recently written first. */

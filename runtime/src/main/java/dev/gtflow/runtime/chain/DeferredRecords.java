@@ -21,7 +21,7 @@ public final class DeferredRecords {
   private static final int BUCKET_COUNT = 1 << 15;
 
   private static final int MIN_RECORD_LIMIT = 16;
-  private static final int MAX_RECORD_LIMIT = 8192;
+  private static final int MAX_RECORD_LIMIT = 16_384;
 
   /** A missed page waits this long for others to share its request. */
   private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);

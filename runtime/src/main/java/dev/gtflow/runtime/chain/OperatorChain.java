@@ -43,7 +43,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -522,7 +521,10 @@ public final class OperatorChain {
                 OrderOrigins.carriesOrigin(plan, outbound.channel())
                     ? createOriginGetter(outbound.channel())
                     : null,
-                createRegroupingTest(outbound)));
+                // A receiver without a key checks a later stage's, so it must know the exceptions.
+                outbound.routing() == Routing.FORWARD && outbound.channel().type().isComplete()
+                    ? invocation::isKeyObsolete
+                    : null));
         dependencies.getReachableOutputs(stageName).add(output);
       }
     }
@@ -558,13 +560,6 @@ public final class OperatorChain {
             record -> partition,
             null,
             null);
-  }
-
-  /** A receiver without a key checks the key of a later stage, so it must know the exceptions. */
-  private @Nullable BooleanSupplier createRegroupingTest(ChannelPlan outbound) {
-    return outbound.routing() == Routing.FORWARD && outbound.channel().type().isComplete()
-        ? invocation::isKeyObsolete
-        : null;
   }
 
   private ToIntFunction<Object> createRouter(ChannelPlan outbound) {
