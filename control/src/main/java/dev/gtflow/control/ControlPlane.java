@@ -2,6 +2,7 @@ package dev.gtflow.control;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gtflow.control.balance.Surplus;
 import dev.gtflow.control.failure.BandwidthTester;
 import dev.gtflow.control.failure.HeartbeatMonitor;
 import dev.gtflow.control.failure.LinkChecker;
@@ -47,6 +48,7 @@ import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.rpc.Messenger;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -290,12 +292,22 @@ public final class ControlPlane {
     return Optional.ofNullable(raft).map(RaftGroup::getStatus);
   }
 
-  /** Returns whether this node leads. The view's listeners run when that changes. */
   /** See {@link LoadReporter#getCpuPercent}. */
   public int getCpuPercent() {
     return loadReporter.getCpuPercent();
   }
 
+  /** Returns the millicores of {@code node}, lowered if its cores were measured to be slow. */
+  public int getCapacityMillicores(NodeInfo node) {
+    return replica.getMetadata().getHealthTable().getCapacity(node).computeEffectiveMillicores();
+  }
+
+  /** See {@link Controller#getSurpluses}. Only the leader has any. */
+  public Map<TaskId, Surplus> getSurpluses() {
+    return controller == null ? Map.of() : controller.getSurpluses();
+  }
+
+  /** Returns whether this node leads. The view's listeners run when that changes. */
   public boolean isLeader() {
     return raft != null && raft.isLeader();
   }
@@ -344,7 +356,7 @@ public final class ControlPlane {
         settings.pid(),
         settings.dataDirectory(),
         settings.httpUrl(),
-        settings.profile(),
+        settings.profile().withMillicores(context.environment().readMillicores()),
         /* fault= */ "",
         incarnations.voter());
   }

@@ -298,13 +298,22 @@ class LoadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"10, false", "200, true"})
-  void returningServerOfALargeClusterGetsATaskOnlyFromABusyPair(int busyPermille, boolean isMoved) {
+  @CsvSource({
+    "5, 10, 0, false",
+    "5, 200, 0, true",
+    "0, 200, 100, false",
+    "0, 400, 50, false",
+    "0, 400, 100, true"
+  })
+  void returningServerOfALargeClusterGetsATaskOnlyFromABusyPair(
+      int followerIndex, int busyPermille, int cpuPercent, boolean isMoved) {
+    // The first follower is a relay, which only relieves a node that its tasks saturate.
     TestCluster wide = TestCluster.startCluster(1, 64, 0);
     JobInfo wideJob = wide.createJob("job", 64);
-    TestNode failed = wide.listFollowers().get(0);
+    TestNode failed = wide.listFollowers().get(followerIndex);
     failed.getProcess().kill();
     wide.waitUntilOwned(wideJob, wide.listNodesExcept(failed));
+    wide.listActiveNodes().forEach(node -> node.getProcess().setCpuPercent(cpuPercent));
     failed.startProcess();
     reportLoads(wide, owner -> createLoad(owner, 300, busyPermille, 0));
     List<Long> epochs = wide.listEpochs(wideJob);

@@ -31,6 +31,7 @@ final class TestNode {
   NodeRole role;
   SimulatedDisk disk;
   NodeProfile profile = NodeProfile.DEFAULT;
+  int millicores = 1000;
   long incarnation = Member.FIRST_INCARNATION;
 
   /** The response to every request to prepare a move. */
@@ -71,6 +72,7 @@ final class TestNode {
 
   private void startControlPlane(SimulatedProcess started) {
     process = started;
+    started.setMillicores(millicores);
     metrics = new Metrics();
     messenger = new Messenger(process);
     messenger.serve(PrepareMove.class, Permission.NODE, (peer, request) -> preparation);

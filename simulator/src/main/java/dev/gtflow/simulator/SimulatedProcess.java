@@ -32,6 +32,7 @@ public final class SimulatedProcess implements Environment {
   private MemoryBudget memoryBudget = new MemoryBudget(768 << 20);
   private long clockOffsetMillis;
   private long monotonicOffsetNanos;
+  private int millicores = 1000;
   private int cpuPercent;
   private int stealPercent;
   private long actionCostNanos;
@@ -87,6 +88,16 @@ public final class SimulatedProcess implements Environment {
   @Override
   public RandomGenerator createRandom() {
     return simulator.createRandom();
+  }
+
+  @Override
+  public int readMillicores() {
+    return millicores;
+  }
+
+  /** Changes only what the process measures, and not its speed. */
+  public void setMillicores(int newMillicores) {
+    millicores = newMillicores;
   }
 
   @Override

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.gtflow.control.follower.LeaderChannel;
 import dev.gtflow.control.follower.LeaderInput;
 import dev.gtflow.control.metadata.ControlContext;
+import dev.gtflow.control.metadata.Timeouts;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.Network;
@@ -58,7 +59,7 @@ public final class LoadReporter {
   private int term;
   private int sampleIndex;
   private long reportNanos = Network.NEVER;
-  private LeaderInput.Load report = new LeaderInput.Load("", 0, 0, 0, List.of(), 0);
+  private LeaderInput.Load report = new LeaderInput.Load("", 0, 0, 0, List.of(), 0, 0);
 
   public LoadReporter(ControlContext context, LeaderChannel channel) {
     this.context = context;
@@ -101,10 +102,13 @@ public final class LoadReporter {
         });
   }
 
-  /** Its first failover follows within one sampling interval. */
+  /** Its first failover, and in a small cluster its first move, may precede the next report. */
   private void informNewLeader() {
     int currentTerm = context.replica().getMetadata().getTerm();
-    if (currentTerm != term && report.longPauseCount() >= MIN_RECURRING_PAUSE_COUNT) {
+    boolean isSparse = context.replica().getNodes().size() >= Timeouts.MIN_SPARSE_SERVER_COUNT;
+    if (currentTerm != term
+        && (report.longPauseCount() >= MIN_RECURRING_PAUSE_COUNT
+            || (!isSparse && !report.tasks().isEmpty()))) {
       channel.sendInput(report);
     }
     term = currentTerm;
@@ -134,7 +138,8 @@ public final class LoadReporter {
               longPauseNanos.size(),
               context.environment().sampleCpuPercent(),
               tasks,
-              stealPercent);
+              stealPercent,
+              context.environment().readMillicores());
       channel.sendInput(report);
     }
   }

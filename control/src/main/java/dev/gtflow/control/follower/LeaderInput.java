@@ -40,7 +40,8 @@ public sealed interface LeaderInput {
    *
    * @param pauseMillis the total delay of the last three timers on its main loop
    * @param longPauseCount the timers of the last minute that were noticeably late
-   * @param cpuPercent the utilization of its machine or container
+   * @param cpuPercent the utilization of its {@code millicores}, by all processes
+   * @param millicores see {@link Environment#readMillicores}
    * @param stealPercent see {@link Environment#sampleStealPercent}; 0 in a cluster without cells
    */
   @Tag(5)
@@ -50,6 +51,7 @@ public sealed interface LeaderInput {
       int longPauseCount,
       int cpuPercent,
       List<TaskLoad> tasks,
-      @Since(FormatLevel.V4) int stealPercent)
+      @Since(FormatLevel.V4) int stealPercent,
+      int millicores)
       implements LeaderInput {}
 }

@@ -2,6 +2,7 @@ package dev.gtflow.control.leader;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.gtflow.control.balance.Surplus;
 import dev.gtflow.control.failure.Prober;
 import dev.gtflow.control.follower.LeaderInput;
 import dev.gtflow.control.metadata.Command;
@@ -107,6 +108,11 @@ public final class Controller {
   /** Returns whether this controller's term continues. Afterwards it does nothing. */
   public boolean isActive() {
     return raft.isLeader() && replica.getMetadata().getTerm() == term;
+  }
+
+  /** Returns the parts of tasks that should move to other nodes, and need a split for that. */
+  public Map<TaskId, Surplus> getSurpluses() {
+    return scheduler.getSurpluses();
   }
 
   /** Reacts to a change of the metadata. */

@@ -2,6 +2,7 @@ package dev.gtflow.control.leader;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.gtflow.control.balance.LoadEstimates;
 import dev.gtflow.control.failure.Prober;
 import dev.gtflow.control.follower.LeaderInput;
 import dev.gtflow.control.metadata.Command;
@@ -16,10 +17,12 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.env.Network;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -38,6 +41,8 @@ final class HealthMonitor {
   private final ClientLinkTable clientLinks;
   private final CommitStallTable commitStalls;
   private final SlowNodeTracker slowNodes;
+  private final CapacityTracker capacities;
+  private final LoadEstimates estimates = new LoadEstimates();
   private final ContentionTracker contention = new ContentionTracker();
   private final FailureDetector detector;
   private long mediansNanos = Network.NEVER;
@@ -59,7 +64,8 @@ final class HealthMonitor {
     model = new HealthModel(context, loads, overload, this::isSilent);
     clientLinks = new ClientLinkTable(context.getLoop(), model.getExpiryNanos());
     commitStalls = new CommitStallTable(context.timeouts().getFailureNanos());
-    slowNodes = new SlowNodeTracker(context, model, loads, overload);
+    slowNodes = new SlowNodeTracker(context, model, loads);
+    capacities = new CapacityTracker(context, model, loads);
     detector = new FailureDetector(context, raft, prober, model, loads, proposer);
   }
 
@@ -135,14 +141,24 @@ final class HealthMonitor {
 
   /** Returns whether {@code report} has made moves due. */
   boolean addLoad(LeaderInput.Load report) {
-    loads.addReport(report, context.getLoop().nowNanos());
+    long now = context.getLoop().nowNanos();
+    loads.addReport(report, now);
+    report
+        .tasks()
+        .forEach(load -> estimates.addReport(load.task(), load.epoch(), load.loadPermille(), now));
     contention.addReport(report);
     // The controller's steps wait for its commits, which an overload delays too.
-    if (context.getLoop().nowNanos() - mediansNanos >= context.timeouts().getHeartbeatNanos()) {
+    if (now - mediansNanos >= context.timeouts().getHeartbeatNanos()) {
       updateMedians(replica.getMetadata());
     }
     checkQuorum();
-    return slowNodes.addReport(report);
+    List<TaskLoad> lateTasks =
+        report.tasks().stream()
+            .filter(
+                load -> !overload.hasRecentCommonDelay() && loads.isLateAfterRecovery(load, now))
+            .toList();
+    capacities.addReport(report, !lateTasks.isEmpty());
+    return slowNodes.addReport(report, lateTasks);
   }
 
   void handleMetadataChange() {
@@ -156,7 +172,9 @@ final class HealthMonitor {
     loads.removeTasks(retiredTasks);
     updateMedians(draft);
     clientLinks.removeExpiredReports();
+    updateEstimates(draft, Set.copyOf(retiredTasks));
     slowNodes.publishChanges(draft, batch);
+    capacities.publishChanges(draft, batch);
     contention.publishChanges(draft, context.getLoop().nowNanos(), batch);
     Map<TaskId, Long> stateBytes = loads.listChangedStateBytes(draft.getHealthTable());
     retiredTasks.stream()
@@ -207,8 +225,12 @@ final class HealthMonitor {
     return model.isConfirmed(nodeId, Symptom.BROKEN_LINK);
   }
 
-  double getCapacity(String nodeId) {
-    return slowNodes.getCapacity(nodeId);
+  int getCpuPercent(String nodeId) {
+    return loads.getCpuPercent(nodeId);
+  }
+
+  LoadEstimates getEstimates() {
+    return estimates;
   }
 
   /** A move would make the task run its failing or blocking code again. */
@@ -233,6 +255,25 @@ final class HealthMonitor {
                         && getCondition(draft, node) != Condition.UNFIT
                         && getClientCondition(node, owner.task().jobId()) != Condition.UNFIT)
             .isPresent();
+  }
+
+  private void updateEstimates(Metadata draft, Set<TaskId> retiredTasks) {
+    estimates.removeTasks(
+        task ->
+            draft.getJobTable().hasEnded(task)
+                || draft.isStopped(task)
+                || draft.getHealthTable().findSuspensionCause(task).isPresent()
+                || retiredTasks.contains(task));
+    for (JobInfo job : draft.getJobTable().getJobs()) {
+      for (TaskGroup group : job.groups()) {
+        group.changedLayout().stream()
+            .flatMap(layout -> layout.changes().stream())
+            .forEach(
+                change ->
+                    estimates.addChildren(
+                        job.id(), group.id(), change.parents(), change.children()));
+      }
+    }
   }
 
   private List<TaskId> listRetiredTasks(Metadata draft) {

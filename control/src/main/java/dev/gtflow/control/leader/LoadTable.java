@@ -125,13 +125,28 @@ final class LoadTable {
     return medianCpuPercent;
   }
 
-  /** Returns the tasks that the node runs for its CPU time, relative to the median node. */
+  int getCpuPercent(String nodeId) {
+    LeaderInput.Load report = nodeLoads.get(nodeId);
+    return report == null ? 0 : report.cpuPercent();
+  }
+
+  /** Returns the load of the node's tasks for its busy cores, relative to the median node. */
   double computeRelativeSpeed(LeaderInput.Load report) {
-    long medianTaskCount =
-        Math.max(1, computeMedian(nodeLoads.values(), node -> node.tasks().size()));
-    return (double) report.tasks().size()
-        * (double) Math.max(1, medianCpuPercent)
-        / (double) (medianTaskCount * report.cpuPercent());
+    long medianSpeed =
+        computeMedian(
+            nodeLoads.values().stream()
+                .mapToLong(LoadTable::computeSpeed)
+                .filter(speed -> speed > 0),
+            1);
+    long speed = computeSpeed(report);
+    return speed == 0 || medianSpeed == 0 ? 1 : (double) speed / (double) medianSpeed;
+  }
+
+  /** Returns the millionths of the node's busy CPU time that are its tasks' load. */
+  private static long computeSpeed(LeaderInput.Load report) {
+    return 100_000_000L
+        * report.tasks().stream().mapToLong(TaskLoad::loadPermille).sum()
+        / Math.max(1, (long) report.cpuPercent() * report.millicores());
   }
 
   long getMedianPauseMillis() {

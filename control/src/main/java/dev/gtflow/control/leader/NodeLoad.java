@@ -19,9 +19,19 @@ final class NodeLoad {
     int chainTaskCount;
   }
 
+  /**
+   * What one task adds to its node.
+   *
+   * @param count 0 for a task that its children replace, and otherwise 1
+   */
+  record Weight(int count, int busyPermille, int loadPermille, long stateBytes) {}
+
   final NodeInfo node;
   final Condition nodeCondition;
-  private final double capacity;
+
+  /** In millicores. */
+  final double capacity;
+
   private final MachineLoad machine;
 
   /** Work besides tasks: one for storing shards, and one for leading. */
@@ -29,6 +39,7 @@ final class NodeLoad {
 
   private int taskCount;
   private int busyPermille;
+  private int loadPermille;
   private long stateBytes;
   int chainTaskCount;
 
@@ -49,15 +60,22 @@ final class NodeLoad {
   }
 
   /** Adds a task, or removes it if {@code sign} is -1. */
-  void addTask(int sign, TaskGroup.Kind kind, int taskBusyPermille, long taskStateBytes) {
-    taskCount += sign;
-    groupTaskCount += sign;
-    busyPermille += sign * taskBusyPermille;
-    stateBytes += sign * taskStateBytes;
+  void addTask(int sign, TaskGroup.Kind kind, Weight weight) {
+    int count = sign * weight.count();
+    taskCount += count;
+    groupTaskCount += count;
+    busyPermille += sign * weight.busyPermille();
+    loadPermille += sign * weight.loadPermille();
+    stateBytes += sign * weight.stateBytes();
     if (kind == TaskGroup.Kind.CHAIN) {
-      chainTaskCount += sign;
-      machine.chainTaskCount += sign;
+      chainTaskCount += count;
+      machine.chainTaskCount += count;
     }
+  }
+
+  /** Returns the share of its capacity that its tasks would use with {@code addedPermille}. */
+  double computeUtilization(int addedPermille) {
+    return (loadPermille + addedPermille) / capacity;
   }
 
   boolean canHold(long taskStateBytes) {
@@ -86,7 +104,7 @@ final class NodeLoad {
     return evensTaskCounts ? groupOrder <= 0 : groupOrder < 0 && !source.hasLightPair();
   }
 
-  boolean isBusy() {
+  private boolean isBusy() {
     return busyPermille >= Tuning.BUSY_STEP_PERMILLE;
   }
 

@@ -2,6 +2,9 @@ package dev.gtflow.control.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gtflow.control.balance.LoadBalancer;
+import dev.gtflow.control.balance.LoadedNode;
+import dev.gtflow.control.balance.Surplus;
 import dev.gtflow.control.metadata.Metadata;
 import dev.gtflow.control.metadata.NodeRecord;
 import dev.gtflow.control.metadata.Timeouts;
@@ -10,6 +13,9 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.range.RangeChange;
+import dev.gtflow.protocol.range.RangeLayout;
+import dev.gtflow.protocol.range.RangeMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,16 +27,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.ToDoubleFunction;
-import java.util.function.ToIntFunction;
 
 /**
- * One round of choosing owners, as a pure function of the nodes' conditions and loads. Each group
- * is spread in proportion to capacity, and then all chain tasks are, so that with as many nodes as
- * chain tasks each node runs one. Relay and artifact tasks are mostly idle, and only break ties.
+ * One round of choosing owners, as a function of the nodes' conditions and loads. A task with a
+ * measurable load goes where it leaves the lowest utilization. For the others, each group is spread
+ * in proportion to capacity, and then all chain tasks are, so that with as many nodes as chain
+ * tasks each node runs one. Relay and artifact tasks are mostly idle, and only break ties.
  */
 final class Placement {
 
@@ -51,33 +55,31 @@ final class Placement {
       Set<NodeLoad> jobHosts) {}
 
   private final Metadata metadata;
-  private final BiFunction<NodeInfo, Long, Condition> clientConditions;
-  private final ToIntFunction<TaskId> busyPermille;
+  private final HealthMonitor health;
   private final Set<String> relayIds;
   private final boolean isSparse;
   private final Map<String, NodeLoad> loads = new LinkedHashMap<>();
   private final List<Group> groups = new ArrayList<>();
   private final Map<TaskId, NodeLoad> owners = new HashMap<>();
-  private final Map<TaskId, Long> stateBytes = new HashMap<>();
+  private final Map<TaskId, NodeLoad.Weight> weights = new HashMap<>();
+
+  /** The widest parent of each preparing split or merge, by its widest child. */
+  private final Map<TaskId, TaskId> parentsByChild = new HashMap<>();
+
+  private final Set<TaskId> replacedTasks = new HashSet<>();
   private final Map<TaskId, String> moves = new LinkedHashMap<>();
   private int chainTaskCount;
   private long totalBusyPermille;
+  private long totalLoadPermille;
 
   /** The nodes that may keep tasks of the group being placed; at least 1. */
   private int fitNodeCount = 1;
 
-  Placement(
-      Metadata metadata,
-      Function<NodeInfo, Condition> conditions,
-      BiFunction<NodeInfo, Long, Condition> clientConditions,
-      ToDoubleFunction<String> capacities,
-      ToIntFunction<TaskId> busyPermille,
-      Set<String> relayIds) {
+  Placement(Metadata metadata, HealthMonitor health, Set<String> relayIds) {
     this.relayIds = relayIds;
     this.metadata = metadata;
     isSparse = metadata.getNodeTable().listServers().size() >= Timeouts.MIN_SPARSE_SERVER_COUNT;
-    this.clientConditions = clientConditions;
-    this.busyPermille = busyPermille;
+    this.health = health;
     Map<String, NodeLoad.MachineLoad> machines = new HashMap<>();
     for (NodeRecord record : metadata.getNodeTable().getRecords()) {
       NodeInfo node = record.info();
@@ -86,13 +88,14 @@ final class Placement {
             node.id(),
             new NodeLoad(
                 node,
-                conditions.apply(node),
-                capacities.applyAsDouble(node.id()),
+                health.getCondition(metadata, node),
+                metadata.getHealthTable().getCapacity(node).computeEffectiveMillicores(),
                 machines.computeIfAbsent(node.machine(), key -> new NodeLoad.MachineLoad()),
                 node.id().equals(metadata.getLeaderId())));
       }
     }
     for (JobInfo job : metadata.getJobTable().getJobs()) {
+      job.groups().forEach(group -> addRangeChanges(job.id(), group));
       Set<NodeLoad> jobHosts = new HashSet<>();
       job.groups()
           .forEach(
@@ -120,7 +123,10 @@ final class Placement {
       List<TaskId> tasks =
           group.tasks().stream()
               .filter(task -> getOwnerRank(task) >= Condition.UNFIT.rank)
-              .sorted(Comparator.comparingLong(this::getStateBytes).reversed())
+              .sorted(
+                  Comparator.comparingLong(this::getStateBytes)
+                      .thenComparingInt(this::getPlacedPermille)
+                      .reversed())
               .toList();
       if (!tasks.isEmpty()) {
         countGroupTasks(group);
@@ -140,7 +146,7 @@ final class Placement {
     }
   }
 
-  /** Makes up to {@code maxMoveCount} moves to healthy nodes, each of which evens the load. */
+  /** Makes up to {@code maxMoveCount} moves to healthy nodes, each of which evens the counts. */
   void rebalanceTasks(int maxMoveCount, Predicate<TaskId> isPinned) {
     int remainingCount = maxMoveCount;
     // Idle and downstream groups first: they load classes before a busy task needs them.
@@ -165,6 +171,75 @@ final class Placement {
     }
   }
 
+  /**
+   * Makes the moves with which {@code balancer} evens the loads, and returns what needs a split.
+   */
+  Map<TaskId, Surplus> balanceLoads(
+      LoadBalancer balancer, int maxMoveCount, Predicate<TaskId> isPinned, long nowNanos) {
+    Map<NodeLoad, LoadedNode> nodes = new LinkedHashMap<>();
+    for (NodeLoad load : loads.values()) {
+      if (load.nodeCondition.rank < Condition.UNFIT.rank) {
+        String nodeId = load.node.id();
+        boolean isTarget = load.nodeCondition == Condition.HEALTHY && !isAvoided(load);
+        nodes.put(
+            load,
+            new LoadedNode(nodeId, (int) load.capacity, health.getCpuPercent(nodeId), isTarget));
+      }
+    }
+    Map<TaskId, Group> groupsByTask = new HashMap<>();
+    for (Group group : groups) {
+      for (TaskId task : group.tasks()) {
+        LoadedNode node = nodes.get(owners.get(task));
+        if (node != null && group.kind() == TaskGroup.Kind.CHAIN && !replacedTasks.contains(task)) {
+
+          node.addTask(task, getWeight(task).loadPermille(), isWarmingUp(task));
+          groupsByTask.put(task, group);
+        }
+      }
+    }
+    LoadBalancer.Plan plan =
+        balancer.planStep(
+            List.copyOf(nodes.values()),
+            (task, nodeId) -> {
+              NodeLoad target = requireNonNull(loads.get(nodeId));
+              return !isPinned.test(task)
+                  && target.hasRoomFor(getStateBytes(task))
+                  && health.getClientCondition(target.node, task.jobId()) == Condition.HEALTHY;
+            },
+            maxMoveCount,
+            isSparse,
+            nowNanos);
+    plan.moves()
+        .forEach(
+            (task, nodeId) ->
+                moveTask(
+                    requireNonNull(groupsByTask.get(task)),
+                    task,
+                    requireNonNull(loads.get(nodeId))));
+    return plan.surpluses();
+  }
+
+  private void addRangeChanges(long jobId, TaskGroup group) {
+    for (RangeChange change : group.changedLayout().map(RangeLayout::changes).orElse(List.of())) {
+      change
+          .parents()
+          .forEach(parent -> replacedTasks.add(new TaskId(jobId, group.id(), parent.partition())));
+      if (change.phase() == RangeChange.Phase.PREPARING) {
+        parentsByChild.put(
+            findWidestTask(jobId, group, change.children()),
+            findWidestTask(jobId, group, change.parents()));
+      }
+    }
+  }
+
+  private static TaskId findWidestTask(long jobId, TaskGroup group, List<RangeMap.Entry> entries) {
+    RangeMap.Entry widest =
+        Collections.max(
+            entries,
+            Comparator.comparingLong(entry -> entry.range().end() - entry.range().start()));
+    return new TaskId(jobId, group.id(), widest.partition());
+  }
+
   private void addGroup(Group group) {
     groups.add(group);
     for (TaskId task : group.tasks()) {
@@ -177,8 +252,9 @@ final class Placement {
       owner.ifPresent(load -> setOwner(group, task, load));
       // An idle task proves nothing about its node's links.
       if (group.kind() == TaskGroup.Kind.CHAIN) {
-        chainTaskCount++;
-        totalBusyPermille += busyPermille.applyAsInt(task);
+        chainTaskCount += getWeight(task).count();
+        totalBusyPermille += getWeight(task).busyPermille();
+        totalLoadPermille += getWeight(task).loadPermille();
         owner.ifPresent(group.groupHosts()::add);
         owner.ifPresent(group.jobHosts()::add);
       }
@@ -212,8 +288,10 @@ final class Placement {
             : owner.condition != Condition.DRAINING;
 
     boolean prefersHosts = isFailover && !isHeavy(task);
-    boolean isLight = 2 * busyPermille.applyAsInt(task) < Tuning.BUSY_STEP_PERMILLE;
+    boolean isLight = 2 * getWeight(task).busyPermille() < Tuning.BUSY_STEP_PERMILLE;
     long taskStateBytes = getStateBytes(task);
+    int placedPermille = getPlacedPermille(task);
+    Optional<NodeLoad> parentOwner = findParentOwner(task);
     Function<NodeLoad, Affinity> hostAffinity =
         load -> prefersHosts ? findHostAffinity(group, load) : Affinity.NONE;
     return Comparator.<NodeLoad, Boolean>comparing(load -> load == owner)
@@ -224,7 +302,65 @@ final class Placement {
         .thenComparing(
             load -> group.kind() == TaskGroup.Kind.ARTIFACT && load.node.role() != NodeRole.SERVER)
         .thenComparing(load -> isLight && isAvoided(load))
+        .thenComparing(load -> !parentOwner.equals(Optional.of(load)))
+        .thenComparingLong(
+            load ->
+                placedPermille == 0 ? 0 : roundUtilization(load.computeUtilization(placedPermille)))
         .thenComparing(NodeLoad.BEST_TARGET_FIRST);
+  }
+
+  /** Returns the node that has a child's code compiled and its state cached, if the child fits. */
+  private Optional<NodeLoad> findParentOwner(TaskId task) {
+    int permille = getPlacedPermille(task);
+    return Optional.ofNullable(parentsByChild.get(task))
+        .map(owners::get)
+        .filter(
+            load ->
+                permille > 0
+                    && LoadBalancer.isWithinShare(
+                        load.computeUtilization(permille), computeMeanUtilization()));
+  }
+
+  private double computeMeanUtilization() {
+    return (double) totalLoadPermille
+        / Math.max(
+            1,
+            loads.values().stream()
+                .filter(load -> load.condition.rank < Condition.UNFIT.rank)
+                .mapToDouble(load -> load.capacity)
+                .sum());
+  }
+
+  /** Utilizations within about 5% of one another are equal, so that the counts decide. */
+  private static long roundUtilization(double utilization) {
+    return Math.round(20 * Math.log(utilization));
+  }
+
+  /** Returns the task's load, or 0 if it is so light that only the counts place it. */
+  private int getPlacedPermille(TaskId task) {
+    int permille = getWeight(task).loadPermille();
+    return permille < LoadBalancer.getMinTaskPermille(isSparse) ? 0 : permille;
+  }
+
+  /** Evening the counts must not undo a move or split that has evened the loads. */
+  private boolean keepsLoadsEven(TaskId task, NodeLoad source, NodeLoad target) {
+    int permille = getPlacedPermille(task);
+    return permille == 0 || target.computeUtilization(permille) <= source.computeUtilization(0);
+  }
+
+  /** A relay has no task, but is busier than most nodes. Cold code only seems to saturate one. */
+  private boolean isSaturatedByTasks(NodeLoad source, TaskId task) {
+    return health.getCpuPercent(source.node.id()) >= Tuning.SATURATED_CPU_PERCENT
+        && 1000 * source.computeUtilization(0) >= Tuning.HEAVY_TASK_PERMILLE
+        && !isWarmingUp(task);
+  }
+
+  private boolean isWarmingUp(TaskId task) {
+    return metadata
+        .getJobTable()
+        .findAssignment(task)
+        .filter(owner -> health.getEstimates().isWarmingUp(task, owner.epoch()))
+        .isPresent();
   }
 
   /** A light task is delayed less by a second one than by a relay's work or by a hypervisor. */
@@ -234,7 +370,7 @@ final class Placement {
   }
 
   private boolean isHeavy(TaskId task) {
-    return (long) busyPermille.applyAsInt(task) * chainTaskCount
+    return (long) getWeight(task).busyPermille() * chainTaskCount
         > Tuning.HEAVY_LOAD_FACTOR * (totalBusyPermille + chainTaskCount);
   }
 
@@ -270,9 +406,11 @@ final class Placement {
             .filter(
                 task ->
                     owners.containsKey(task)
+                        && !replacedTasks.contains(task)
+                        && keepsLoadsEven(task, owners.get(task), target)
                         && target.staysLighterThan(owners.get(task), group.kind())
                         && !(keepsLightTasks && owners.get(task).hasFewLightTasks())
-                        && (!isAvoided(target) || owners.get(task).isBusy())
+                        && (!isAvoided(target) || isSaturatedByTasks(owners.get(task), task))
                         && target.hasRoomFor(getStateBytes(task))
                         && !isPinned.test(task))
             .max(
@@ -298,13 +436,26 @@ final class Placement {
   }
 
   private long getStateBytes(TaskId task) {
-    return stateBytes.computeIfAbsent(task, metadata::getResidentStateBytes);
+    return getWeight(task).stateBytes();
+  }
+
+  private NodeLoad.Weight getWeight(TaskId task) {
+    return weights.computeIfAbsent(
+        task,
+        key ->
+            replacedTasks.contains(task)
+                ? new NodeLoad.Weight(0, 0, 0, metadata.getResidentStateBytes(task))
+                : new NodeLoad.Weight(
+                    1,
+                    health.getBusyPermille(task),
+                    health.getEstimates().getPermille(task),
+                    metadata.getResidentStateBytes(task)));
   }
 
   private void updateConditions(Group group) {
     for (NodeLoad load : loads.values()) {
       load.condition =
-          load.nodeCondition.selectWorse(clientConditions.apply(load.node, group.jobId()));
+          load.nodeCondition.selectWorse(health.getClientCondition(load.node, group.jobId()));
     }
     fitNodeCount =
         (int)
@@ -318,6 +469,7 @@ final class Placement {
   private void countGroupTasks(Group group) {
     loads.values().forEach(load -> load.groupTaskCount = 0);
     group.tasks().stream()
+        .filter(task -> !replacedTasks.contains(task))
         .map(owners::get)
         .filter(Objects::nonNull)
         .forEach(owner -> owner.groupTaskCount++);
@@ -331,8 +483,8 @@ final class Placement {
   private void setOwner(Group group, TaskId task, NodeLoad owner) {
     NodeLoad previous = owners.put(task, owner);
     if (previous != null) {
-      previous.addTask(-1, group.kind(), busyPermille.applyAsInt(task), getStateBytes(task));
+      previous.addTask(-1, group.kind(), getWeight(task));
     }
-    owner.addTask(1, group.kind(), busyPermille.applyAsInt(task), getStateBytes(task));
+    owner.addTask(1, group.kind(), getWeight(task));
   }
 }

@@ -1,17 +1,22 @@
 package dev.gtflow.control.leader;
 
+import dev.gtflow.control.balance.LoadBalancer;
+import dev.gtflow.control.balance.Surplus;
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Metadata;
 import dev.gtflow.control.metadata.Timeouts;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.overlay.RelayFinder;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Decides when tasks move. {@link Placement} chooses their targets. */
 final class Scheduler {
 
   private final ControlContext context;
   private final MovePreparer preparer;
+  private final LoadBalancer balancer = new LoadBalancer();
+  private Map<TaskId, Surplus> surpluses = Map.of();
   private long rebalanceNanos;
   private long rebalanceDeadlineNanos = Long.MAX_VALUE;
 
@@ -28,14 +33,12 @@ final class Scheduler {
     Placement placement =
         new Placement(
             draft,
-            node -> health.getCondition(draft, node),
-            health::getClientCondition,
-            health::getCapacity,
-            health::getBusyPermille,
+            health,
             RelayFinder.findRelayIds(
                 context.replica(),
                 node -> draft.getNodeTable().isRunning(node.id(), node.startId())));
     placement.moveDisplacedTasks();
+    surpluses = Map.of();
     preparer.removeObsolete(
         draft,
         node ->
@@ -51,9 +54,14 @@ final class Scheduler {
     } else if (context.getLoop().nowNanos() >= rebalanceNanos && !preparer.isPreparing()) {
       rebalanceDeadlineNanos = Long.MAX_VALUE;
       boolean isSparse = context.replica().getServers().size() >= Timeouts.MIN_SPARSE_SERVER_COUNT;
-      placement.rebalanceTasks(
-          isSparse ? Math.min(stepMoveCount, Tuning.MAX_SPARSE_MOVE_COUNT) : stepMoveCount,
-          task -> health.isInterrupted(draft, task));
+      int maxMoveCount =
+          isSparse ? Math.min(stepMoveCount, Tuning.MAX_SPARSE_MOVE_COUNT) : stepMoveCount;
+      Predicate<TaskId> isPinned = task -> health.isInterrupted(draft, task);
+      placement.rebalanceTasks(maxMoveCount, isPinned);
+      if (placement.getMoves().isEmpty()) {
+        surpluses =
+            placement.balanceLoads(balancer, maxMoveCount, isPinned, context.getLoop().nowNanos());
+      }
     }
     Map<TaskId, String> moves =
         preparer.selectDueMoves(
@@ -62,6 +70,11 @@ final class Scheduler {
       postponeRebalancing(timeouts.getStepNanos());
     }
     return moves;
+  }
+
+  /** Returns the parts of tasks that the last step could not move without a split. */
+  Map<TaskId, Surplus> getSurpluses() {
+    return surpluses;
   }
 
   /** Delays the next step of rebalancing, whose moves would prolong a recovery. */

@@ -14,7 +14,6 @@ import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.env.EventLoop;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,9 +25,7 @@ import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Empties slow nodes, and lowers the capacity of saturated ones. Only a measurement undoes that.
- */
+/** Empties slow nodes. Only a measurement undoes that. */
 final class SlowNodeTracker {
   private static final Logger LOG = LoggerFactory.getLogger(SlowNodeTracker.class);
 
@@ -40,16 +37,11 @@ final class SlowNodeTracker {
   private final Replica replica;
   private final HealthModel health;
   private final LoadTable loads;
-  private final OverloadTracker overload;
   private final RandomGenerator random;
-  private final Map<String, Double> capacities = new HashMap<>();
-  private final Map<String, Long> headroomSinceNanos = new HashMap<>();
   private final Set<String> testedNodeIds = new HashSet<>();
   private final Map<String, String> pendingCauses = new TreeMap<>();
 
-  SlowNodeTracker(
-      ControlContext context, HealthModel health, LoadTable loads, OverloadTracker overload) {
-    this.overload = overload;
+  SlowNodeTracker(ControlContext context, HealthModel health, LoadTable loads) {
     this.context = context;
     this.health = health;
     this.loads = loads;
@@ -58,21 +50,10 @@ final class SlowNodeTracker {
     random = context.environment().createRandom();
   }
 
-  /** Returns the node's share of tasks, relative to that of a normal node. */
-  double getCapacity(String nodeId) {
-    return capacities.getOrDefault(nodeId, 1.0);
-  }
-
   /** Returns whether {@code report} confirms that its node is slow. */
-  boolean addReport(LeaderInput.Load report) {
+  boolean addReport(LeaderInput.Load report, List<TaskLoad> lateTasks) {
     String nodeId = report.nodeId();
     long now = loop.nowNanos();
-    List<TaskLoad> lateTasks =
-        report.tasks().stream()
-            .filter(
-                load -> !overload.hasRecentCommonDelay() && loads.isLateAfterRecovery(load, now))
-            .toList();
-    updateCapacity(report, !lateTasks.isEmpty());
     Optional<String> cause = findCause(report, lateTasks);
     if (cause.isEmpty() || replica.getSlowNodes().containsKey(nodeId)) {
       health.weakenSymptom(nodeId, Symptom.SLOW);
@@ -102,11 +83,6 @@ final class SlowNodeTracker {
           batch.accept(new Command.SetSlowness(nodeId, cause));
         });
     pendingCauses.clear();
-    capacities
-        .keySet()
-        .removeIf(
-            nodeId -> draft.getNodeTable().findNode(nodeId).filter(NodeInfo::isRunning).isEmpty());
-    headroomSinceNanos.keySet().retainAll(capacities.keySet());
     for (String nodeId : draft.getHealthTable().getSlowNodes().keySet()) {
       if (testedNodeIds.add(nodeId)) {
         scheduleTest(nodeId, Tuning.REPORT_LIFETIME_NANOS);
@@ -162,30 +138,6 @@ final class SlowNodeTracker {
                 loads.hasLateCommits(load)
                     ? "network: its commits took " + load.commitMillis() + " ms"
                     : "network: its input waited " + load.inputLagMillis() + " ms at producers");
-  }
-
-  private void updateCapacity(LeaderInput.Load report, boolean hasLateTask) {
-    String nodeId = report.nodeId();
-    long medianPercent = loads.getMedianCpuPercent();
-    if (!hasLateTask || !isSaturated(report.cpuPercent()) || isSaturated(medianPercent)) {
-      health.weakenSymptom(nodeId, Symptom.SATURATED);
-    } else if (health.reportSymptom(nodeId, Symptom.SATURATED)) {
-      capacities.put(nodeId, Math.min(1, loads.computeRelativeSpeed(report)));
-      health.clearSymptom(nodeId, Symptom.SATURATED);
-      health.addPenalty(nodeId, Tuning.SYMPTOM_FACTOR);
-    }
-    // It would still have headroom at a load that saturates the median node.
-    if (capacities.containsKey(nodeId)
-        && medianPercent >= Tuning.MIN_COMPARABLE_CPU_PERCENT
-        && !isSaturated(100L * report.cpuPercent() / Math.max(1, medianPercent))) {
-      // When the load leaves, the first report is compared with the others' earlier ones.
-      long sinceNanos = headroomSinceNanos.computeIfAbsent(nodeId, id -> loop.nowNanos());
-      if (loop.nowNanos() - sinceNanos >= Tuning.MIN_HEADROOM_NANOS) {
-        capacities.remove(nodeId);
-      }
-    } else {
-      headroomSinceNanos.remove(nodeId);
-    }
   }
 
   private static boolean isSaturated(long cpuPercent) {

@@ -85,4 +85,8 @@ public sealed interface Command {
   /** Replaces the set of the nodes that their hypervisor delays most. */
   @Tag(22)
   record SetContendedNodes(List<String> nodeIds) implements Command {}
+
+  /** Records a capacity that differs from the one with which the node has registered. */
+  @Tag(23)
+  record SetCapacity(String nodeId, Capacity capacity) implements Command {}
 }

@@ -2,6 +2,7 @@ package dev.gtflow.control.metadata;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.wire.FormatLevel;
@@ -31,14 +32,17 @@ public final class HealthTable {
       Map<TaskId, Long> stateBytes,
       List<Change.FailTask> failures,
       @Since(FormatLevel.V3) Map<TaskId, String> suspensionCauses,
-      @Since(FormatLevel.V4) List<String> contendedNodeIds) {
-    static final Snapshot EMPTY = new Snapshot(Map.of(), Map.of(), List.of(), Map.of(), List.of());
+      @Since(FormatLevel.V4) List<String> contendedNodeIds,
+      @Since(FormatLevel.V4) Map<String, Capacity> capacities) {
+    static final Snapshot EMPTY =
+        new Snapshot(Map.of(), Map.of(), List.of(), Map.of(), List.of(), Map.of());
   }
 
   private final Map<String, String> slowNodes;
   private final Map<TaskId, Long> stateBytes;
   private final Map<TaskId, String> suspensionCauses;
   private final Map<TaskId, Change.FailTask> failures = new LinkedHashMap<>();
+  private final Map<String, Capacity> capacities;
   private Set<String> contendedNodeIds;
 
   HealthTable(Snapshot snapshot) {
@@ -46,6 +50,7 @@ public final class HealthTable {
     stateBytes = new LinkedHashMap<>(snapshot.stateBytes());
     suspensionCauses = new LinkedHashMap<>(snapshot.suspensionCauses());
     contendedNodeIds = new LinkedHashSet<>(snapshot.contendedNodeIds());
+    capacities = new LinkedHashMap<>(snapshot.capacities());
     snapshot.failures().forEach(failure -> failures.put(failure.task(), failure));
   }
 
@@ -55,7 +60,8 @@ public final class HealthTable {
         stateBytes,
         List.copyOf(failures.values()),
         suspensionCauses,
-        List.copyOf(contendedNodeIds));
+        List.copyOf(contendedNodeIds),
+        capacities);
   }
 
   /** Returns the cause for each node that was slow, and has not passed a test since. */
@@ -70,6 +76,19 @@ public final class HealthTable {
 
   void setContendedNodeIds(List<String> nodeIds) {
     contendedNodeIds = new LinkedHashSet<>(nodeIds);
+  }
+
+  /** Returns the capacity of this run of the node. Without a known CPU limit, it is one core. */
+  public Capacity getCapacity(NodeInfo node) {
+    Capacity recorded = capacities.get(node.id());
+    int millicores = node.profile().millicores();
+    return recorded != null && recorded.startId() == node.startId()
+        ? recorded
+        : new Capacity(node.startId(), millicores > 0 ? millicores : 1000, Capacity.FULL_SPEED);
+  }
+
+  void setCapacity(Command.SetCapacity command) {
+    capacities.put(command.nodeId(), command.capacity());
   }
 
   /** Returns about how much memory the task's state needs, or 0 if that is negligible. */
@@ -91,7 +110,7 @@ public final class HealthTable {
         && timeMillis - failure.timeMillis() <= RECURRENCE_MILLIS;
   }
 
-  Optional<String> findSuspensionCause(TaskId task) {
+  public Optional<String> findSuspensionCause(TaskId task) {
     return Optional.ofNullable(suspensionCauses.get(task));
   }
 
@@ -140,6 +159,7 @@ public final class HealthTable {
 
   void removeObsoleteEntries(NodeTable nodes, JobTable jobs) {
     slowNodes.keySet().removeIf(nodeId -> nodes.findNode(nodeId).isEmpty());
+    capacities.keySet().removeIf(nodeId -> nodes.findNode(nodeId).isEmpty());
     stateBytes.keySet().removeIf(jobs::hasEnded);
     failures.keySet().removeIf(jobs::hasEnded);
     suspensionCauses.keySet().removeIf(jobs::hasEnded);

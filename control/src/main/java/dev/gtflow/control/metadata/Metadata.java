@@ -267,6 +267,8 @@ public final class Metadata {
       health.setSlowness(update);
     } else if (command instanceof Command.SetContendedNodes update) {
       health.setContendedNodeIds(update.nodeIds());
+    } else if (command instanceof Command.SetCapacity update) {
+      health.setCapacity(update);
     } else if (command instanceof Command.SetStateBytes update) {
       health.setStateBytes(update.stateBytes());
     } else if (command instanceof Command.Unregister unregister) {

@@ -11,13 +11,15 @@ import dev.gtflow.protocol.wire.Since;
  * @param stateLimitBytes the memory for the keyed state of all its tasks
  * @param formatLevel the highest {@link FormatLevel} of the node's release
  * @param extraTolerance the part of {@code max.fault.tolerance} above {@code maxTolerance}
+ * @param millicores the CPU that the node may use at its start, or 0 if it is unknown
  */
 public record NodeProfile(
     String zone,
     int maxTolerance,
     long stateLimitBytes,
     int formatLevel,
-    @Since(FormatLevel.V3) int extraTolerance) {
+    @Since(FormatLevel.V3) int extraTolerance,
+    @Since(FormatLevel.V4) int millicores) {
   public static final NodeProfile DEFAULT =
       new NodeProfile("", StripeGroups.MAX_TOLERANCE, Long.MAX_VALUE);
 
@@ -35,7 +37,13 @@ public record NodeProfile(
         Math.min(toleranceSetting, StripeGroups.BASE_MAX_TOLERANCE),
         stateLimitBytes,
         formatLevel,
-        Math.max(0, toleranceSetting - StripeGroups.BASE_MAX_TOLERANCE));
+        Math.max(0, toleranceSetting - StripeGroups.BASE_MAX_TOLERANCE),
+        0);
+  }
+
+  public NodeProfile withMillicores(int newMillicores) {
+    return new NodeProfile(
+        zone, maxTolerance, stateLimitBytes, formatLevel, extraTolerance, newMillicores);
   }
 
   /** Returns {@code max.fault.tolerance}. A registration below format level 3 limits it. */

@@ -7,6 +7,8 @@ package dev.gtflow.protocol.cluster;
  * @param commitMillis the longest time that a recent checkpoint took to become durable; 0 if it
  *     wrote none
  * @param busyPermille the share of the time that its thread works
+ * @param loadPermille the share of a core that it uses, plus the time in which input waits for its
+ *     state
  * @param stateBytes the keyed state that cannot be evicted, such as broadcast tables
  */
 public record TaskLoad(
@@ -16,7 +18,28 @@ public record TaskLoad(
     long inputBytesPerSecond,
     long commitMillis,
     int busyPermille,
+    int loadPermille,
     long stateBytes) {
+  /** Creates the sample of a task that has a core whenever it works. */
+  public TaskLoad(
+      TaskId task,
+      long epoch,
+      long inputLagMillis,
+      long inputBytesPerSecond,
+      long commitMillis,
+      int busyPermille,
+      long stateBytes) {
+    this(
+        task,
+        epoch,
+        inputLagMillis,
+        inputBytesPerSecond,
+        commitMillis,
+        busyPermille,
+        busyPermille,
+        stateBytes);
+  }
+
   public boolean isActive() {
     return commitMillis > 0 || inputBytesPerSecond > 0;
   }

@@ -22,7 +22,12 @@ public interface Environment {
   /** Returns the budget from which all buffers of this process draw. */
   MemoryBudget getMemoryBudget();
 
-  /** Returns the recent CPU utilization of the machine or container, or 0 if it is unknown. */
+  /** Returns the CPU that this process may use at present, in thousandths of a core. */
+  default int readMillicores() {
+    return 1000;
+  }
+
+  /** Returns the recent utilization of the CPU that it may use, or 0 if that is unknown. */
   default int sampleCpuPercent() {
     return 0;
   }

@@ -9,6 +9,9 @@ import java.util.Map;
  * of the whole layout, so that changes of different ranges do not conflict.
  */
 public sealed interface RangeStep {
+  /** The most parents or children that the runtime gives a step. Each child reads every parent. */
+  int MAX_FAN_OUT = 8;
+
   /**
    * Creates the children of a split or merge.
    *

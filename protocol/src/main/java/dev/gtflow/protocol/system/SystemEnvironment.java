@@ -36,6 +36,9 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   /** Keyed state may take 40% of the heap, and the collector needs the rest. */
   private final StealMeter stealMeter = new StealMeter(Path.of("/proc/stat"));
 
+  private final CpuMeter cpuMeter =
+      new CpuMeter(Path.of("/"), SystemEnvironment::samplePlatformPercent);
+
   private final MemoryBudget memoryBudget = new MemoryBudget(Runtime.getRuntime().maxMemory() / 4);
 
   private final SecureRandom seedSource = new SecureRandom();
@@ -156,7 +159,16 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   }
 
   @Override
+  public int readMillicores() {
+    return cpuMeter.readMillicores();
+  }
+
+  @Override
   public int sampleCpuPercent() {
+    return cpuMeter.samplePercent();
+  }
+
+  private static int samplePlatformPercent() {
     return (int)
         Math.max(
             0, 100 * ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad());

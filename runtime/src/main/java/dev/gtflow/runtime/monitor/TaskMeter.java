@@ -72,7 +72,12 @@ public final class TaskMeter {
    * batches.
    */
   TaskLoad takeSample(
-      TaskId task, long epoch, long nowNanos, long intervalNanos, boolean isStalled) {
+      TaskId task,
+      long epoch,
+      long nowNanos,
+      long intervalNanos,
+      boolean isStalled,
+      long queueLagMillis) {
     double periodNanos = (double) Math.max(1, nowNanos - sampleNanos);
     long totalBusyNanos = time.getBusyNanos(nowNanos);
     busyShare +=
@@ -94,6 +99,10 @@ public final class TaskMeter {
         (long) inputBytesPerSecond,
         computeCommitMillis(nowNanos),
         getBusyPermille(),
+        time.getCpuPermille()
+            + (TaskStatus.isBacklog(Math.max(queueLagMillis, getInputLagMillis(nowNanos)))
+                ? time.getShares().state()
+                : 0),
         stateBytes);
   }
 

@@ -167,7 +167,14 @@ public final class TaskMonitor {
     // A task in a long call of job code cannot finish commits, which says nothing about its node.
     return current.state() == TaskState.RUNNING
             && getUserCodeNanos(nowNanos) < BLOCKED_TIMEOUT_NANOS
-        ? Optional.of(meter.takeSample(spec.id(), spec.epoch(), nowNanos, intervalNanos, isStalled))
+        ? Optional.of(
+            meter.takeSample(
+                spec.id(),
+                spec.epoch(),
+                nowNanos,
+                intervalNanos,
+                isStalled,
+                WaitTracker.computeWaitMillis(current.oldestInputNanos(), nowNanos)))
         : Optional.empty();
   }
 

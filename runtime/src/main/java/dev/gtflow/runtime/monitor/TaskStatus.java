@@ -46,6 +46,24 @@ public record TaskStatus(
     List<String> hotKeys,
     List<Long> hashQuantiles,
     List<LaggingProducer> laggingProducers) {
+  /** Input normally waits for up to a checkpoint interval. */
+  private static final long BACKLOG_MILLIS = 1000;
+
+  static boolean isBacklog(long waitMillis) {
+    return waitMillis >= BACKLOG_MILLIS;
+  }
+
+  /**
+   * Returns the share of the time that a second task for its keys could halve. Without a backlog, a
+   * wait for state is idle time, in which further input would overlap its own reads.
+   */
+  public int computeWorkPermille() {
+    return isBacklog(Math.max(inputLagMillis, queueLagMillis))
+        ? Math.max(busyPermille, time.compute() + time.blocked() + time.state())
+        : Math.max(
+            Math.min(busyPermille, time.compute() + time.blocked()), busyPermille - time.state());
+  }
+
   /** Returns the longest wait before the stages: at producers, in queues or for a commit. */
   public long computeSharedLagMillis() {
     return Math.max(lagMillis, Math.max(inputLagMillis, queueLagMillis));

@@ -35,6 +35,7 @@ public final class TimeAccount {
   // Main loop only.
   private final double[] totalNanos = new double[ACTIVITIES.length];
   private final double[] recentShares = new double[ACTIVITIES.length];
+  private double recentCpuShare;
   private long cpuNanos = -1;
   private long pauseNanos = -1;
   private int unblockedCount = OBSERVATION_COUNT;
@@ -79,8 +80,10 @@ public final class TimeAccount {
           cpuNanos < 0 || thread.cpuNanos() < 0
               ? nanos[COMPUTE] * pausedNanos / elapsedNanos
               : Math.max(0, nanos[COMPUTE] - (double) (thread.cpuNanos() - cpuNanos));
+      double onCpuNanos = nanos[COMPUTE] - offCpuNanos;
       reassignTime(nanos, elapsedNanos, offCpuNanos, pausedNanos);
       double decay = Math.exp(-elapsedNanos / SMOOTHING_NANOS);
+      recentCpuShare = recentCpuShare * decay + onCpuNanos * (1 - decay) / elapsedNanos;
       for (int index = 0; index < nanos.length; index++) {
         totalNanos[index] += nanos[index];
         recentShares[index] =
@@ -96,6 +99,12 @@ public final class TimeAccount {
     return sum == 0
         ? TimeShares.NONE
         : TimeShares.create(each -> (int) Math.round(1000 * recentShares[each.ordinal()] / sum));
+  }
+
+  /** Returns the recent share of a core that it has used. Unlike computing, no wait adds to it. */
+  int getCpuPermille() {
+    double sum = Arrays.stream(recentShares).sum();
+    return sum == 0 ? 0 : (int) Math.round(1000 * recentCpuShare / sum);
   }
 
   /** Returns the time of {@code selected} up to the last sample. Main loop only. */

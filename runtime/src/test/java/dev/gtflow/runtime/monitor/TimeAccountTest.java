@@ -44,6 +44,7 @@ class TimeAccountTest {
   @Test
   void waitForACoreIsComputing() {
     assertThat(runPeriods(Activity.IDLE, 100, 40, 0, false).compute()).isEqualTo(1000);
+    assertThat(account.getCpuPermille()).isEqualTo(400);
   }
 
   @Test

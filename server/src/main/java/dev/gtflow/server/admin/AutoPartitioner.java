@@ -3,6 +3,7 @@ package dev.gtflow.server.admin;
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.OrderOrigins;
+import dev.gtflow.control.balance.LoadedNode;
 import dev.gtflow.protocol.admin.ChangeRange;
 import dev.gtflow.protocol.admin.FindJob;
 import dev.gtflow.protocol.admin.Partitioning;
@@ -71,12 +72,12 @@ final class AutoPartitioner {
   void applyLoads(
       JobInfo job,
       ClusterLoad cluster,
-      Collection<NodeReport> reports,
+      Map<String, NodeReport> reports,
       Map<TaskId, TaskStatus> statuses) {
     ExecutionPlan plan = JobDefinitions.decodeDefinition(job).plan();
     historiesByGroupId.keySet().removeIf(groupId -> plan.findChain(groupId).isEmpty());
     obstacles.clear();
-    findSuspension(job, cluster, reports).ifPresent(obstacles::add);
+    findSuspension(job, cluster, reports.values()).ifPresent(obstacles::add);
     boolean mayAct = obstacles.isEmpty() && runningChangeCount == 0 && !job.isChangingRanges();
     for (ChainPlan chain : plan.chains()) {
       String prefix = chain.getStageNames().get(0) + ": ";
@@ -84,7 +85,7 @@ final class AutoPartitioner {
         obstacles.add(prefix + "it exchanges ordered records without a key, so its count is fixed");
         continue;
       }
-      Optional<GroupLoad> load = findGroupLoad(job, plan, chain, cluster, statuses);
+      Optional<GroupLoad> load = findGroupLoad(job, plan, chain, cluster, reports, statuses);
       LoadHistory previous = historiesByGroupId.getOrDefault(chain.groupId(), LoadHistory.EMPTY);
       LoadHistory history =
           load.map(measured -> previous.addLoad(measured, limits)).orElseGet(previous::addGap);
@@ -130,6 +131,7 @@ final class AutoPartitioner {
       ExecutionPlan plan,
       ChainPlan chain,
       ClusterLoad cluster,
+      Map<String, NodeReport> reports,
       Map<TaskId, TaskStatus> statuses) {
     Optional<RangeLayout> layout = job.findGroup(chain.groupId()).map(TaskGroup::getLayout);
     if (layout.isEmpty()) {
@@ -137,7 +139,8 @@ final class AutoPartitioner {
     }
     List<RangeLoad> ranges = new ArrayList<>();
     for (RangeMap.Entry entry : layout.get().map().entries()) {
-      TaskStatus status = statuses.get(new TaskId(job.id(), chain.groupId(), entry.partition()));
+      TaskId task = new TaskId(job.id(), chain.groupId(), entry.partition());
+      TaskStatus status = statuses.get(task);
       if (status == null || status.state() != TaskState.RUNNING) {
         return Optional.empty();
       }
@@ -145,9 +148,16 @@ final class AutoPartitioner {
           new RangeLoad(
               entry,
               status.epoch(),
-              status.busyPermille(),
+              status.computeWorkPermille(),
               status.stageStates().stream().mapToLong(StageState::storedBytes).sum(),
-              status.hashQuantiles()));
+              status.hashQuantiles(),
+              context
+                  .getCluster()
+                  .findAssignment(task)
+                  .map(owner -> reports.get(owner.nodeId()))
+                  .filter(report -> report.cpuPercent() >= LoadedNode.SATURATED_PERCENT)
+                  .isPresent(),
+              Optional.ofNullable(context.control().getSurpluses().get(task))));
     }
     return Optional.of(
         new GroupLoad(

@@ -20,9 +20,6 @@ import java.util.stream.Stream;
  * at the equal boundaries inside it, and the pieces between two boundaries are then merged.
  */
 final class EqualRangeSteps {
-  /** Bounds the children that read one parent's log, and the logs that one child holds. */
-  static final int MAX_FAN_OUT = 8;
-
   private EqualRangeSteps() {}
 
   static boolean hasEqualRanges(RangeMap map, int partitionCount) {
@@ -68,7 +65,7 @@ final class EqualRangeSteps {
 
   private static RangeStep.Begin createSplit(
       RangeMap.Entry parent, int firstTarget, int targetCount, int partitionCount) {
-    int childCount = Math.min(targetCount, MAX_FAN_OUT);
+    int childCount = Math.min(targetCount, RangeStep.MAX_FAN_OUT);
     List<HashRange> children = new ArrayList<>();
     long start = parent.range().start();
     for (int child = 1; child <= childCount; child++) {
@@ -89,9 +86,9 @@ final class EqualRangeSteps {
     if (hashCount < target.end() - target.start()) {
       return merges;
     }
-    for (int first = 0; first < pieces.size() - 1; first += MAX_FAN_OUT) {
+    for (int first = 0; first < pieces.size() - 1; first += RangeStep.MAX_FAN_OUT) {
       List<RangeMap.Entry> parents =
-          pieces.subList(first, Math.min(pieces.size(), first + MAX_FAN_OUT));
+          pieces.subList(first, Math.min(pieces.size(), first + RangeStep.MAX_FAN_OUT));
       merges.add(
           new RangeStep.Begin(
               parents.stream().map(RangeMap.Entry::partition).toList(),

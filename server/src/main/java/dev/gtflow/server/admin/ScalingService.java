@@ -2,6 +2,7 @@ package dev.gtflow.server.admin;
 
 import dev.gtflow.protocol.admin.Partitioning;
 import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.metrics.Metrics;
@@ -10,9 +11,9 @@ import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.server.scaling.ClusterLoad;
 import dev.gtflow.server.scaling.ScalingLimits;
 import dev.gtflow.server.status.StatusCollector.NodeReport;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.TreeMap;
 
@@ -86,14 +87,17 @@ public final class ScalingService {
   }
 
   private void applyReports(Map<String, NodeReport> reports) {
-    ClusterLoad cluster =
-        new ClusterLoad(
-            context.getCluster().getNodes().stream()
-                .filter(node -> node.state() == NodeState.UP && !node.hasFault())
-                .map(node -> reports.get(node.id()))
-                .filter(Objects::nonNull)
-                .map(NodeReport::cpuPercent)
-                .toList());
+    Map<String, ClusterLoad.Node> nodesById = new LinkedHashMap<>();
+    for (NodeInfo node : context.getCluster().getNodes()) {
+      NodeReport report = reports.get(node.id());
+      if (report != null && node.state() == NodeState.UP && !node.hasFault()) {
+        nodesById.put(
+            node.id(),
+            new ClusterLoad.Node(
+                context.control().getCapacityMillicores(node), report.cpuPercent()));
+      }
+    }
+    ClusterLoad cluster = new ClusterLoad(List.copyOf(nodesById.values()));
     List<JobInfo> jobs = cluster.getNodeCount() == 0 ? List.of() : listManagedJobs();
     partitionersByJobId.forEach(
         (jobId, partitioner) -> {
@@ -111,7 +115,7 @@ public final class ScalingService {
     for (JobInfo job : jobs) {
       partitionersByJobId
           .computeIfAbsent(job.id(), jobId -> new AutoPartitioner(context, limits))
-          .applyLoads(job, cluster, reports.values(), statuses);
+          .applyLoads(job, cluster, reports, statuses);
     }
   }
 

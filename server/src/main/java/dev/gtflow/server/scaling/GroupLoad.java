@@ -19,20 +19,6 @@ public record GroupLoad(
     int minRangeCount,
     int sealedRangeCount,
     ClusterLoad cluster) {
-  /** A range may exceed a node's even share of the group's load by this factor. */
-  private static final double MAX_SHARE_FACTOR = 1.25;
-
-  /** Returns the load from which a range is busy. It falls when nodes are added. */
-  int computeSplitPermille(ScalingLimits limits) {
-    double sharePermille =
-        ranges.stream().mapToDouble(RangeLoad::busyPermille).sum()
-            / Math.max(1, cluster.getNodeCount());
-    return (int)
-        Math.max(
-            limits.minSplitPermille(),
-            Math.min(limits.maxSplitPermille(), MAX_SHARE_FACTOR * sharePermille));
-  }
-
   /** Returns whether {@code entry} starts where one of the initial ranges did. */
   boolean startsAtInitialBoundary(RangeMap.Entry entry) {
     long start = entry.range().start();

@@ -1,6 +1,7 @@
 package dev.gtflow.server.scaling;
 
 import dev.gtflow.api.internal.plan.PlanOptions;
+import dev.gtflow.control.balance.Surplus;
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.range.RangeStep;
 import java.util.ArrayList;
@@ -8,6 +9,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToLongBiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -18,11 +21,16 @@ import java.util.stream.LongStream;
 public final class RangePolicy {
   private static final int MAX_RANGES_PER_NODE = 16;
 
+  /** A range with this load has a backlog, so its demand is unknown. */
+  private static final int FULL_PERMILLE = 900;
+
+  private static final int MAX_BUSY_CHILD_COUNT = 4;
+
   /** A key with this share of a busy range's load gets a range of its own. */
   private static final int HOT_KEY_PERCENT = 40;
 
   /** Without samples, one key could cause a split for each bit of its hash. */
-  private static final long MIN_HALVED_WIDTH =
+  private static final long MIN_UNSAMPLED_WIDTH =
       2 * HashRange.HASH_COUNT / PlanOptions.MAX_PARTITION_COUNT;
 
   /** Each has a log and an entry in the metadata. Without merges, the splits soon end too. */
@@ -86,32 +94,43 @@ public final class RangePolicy {
   }
 
   private Optional<Decision> findSplit(RangeLoad range) {
-    if (history.getBusyMillis(range, load.timeMillis()) >= limits.splitDelay().toMillis()) {
-      String reason = "it works " + range.busyPermille() / 10 + "% of the time";
+    String reason = "it works " + range.busyPermille() / 10 + "% of the time";
+    // On a saturated node, more threads would only wait for the same cores.
+    if (history.getBusyMillis(range, load.timeMillis()) >= limits.splitDelay().toMillis()
+        && !range.isOwnerSaturated()) {
+      return splitByLoad(range, Surplus.createEqual(countBusyChildren(range)), reason);
+    }
+    if (range.surplus().isPresent() && range.busyPermille() >= limits.minSplitPermille()) {
       return splitByLoad(
           range,
-          range.busyPermille() >= limits.maxSplitPermille()
-              ? reason
-              : reason
-                  + ", more than an even share of "
-                  + load.cluster().getNodeCount()
-                  + " nodes");
+          range.surplus().get(),
+          "%s, and its node has more than its share of %d nodes' load"
+              .formatted(reason, load.cluster().getNodeCount()));
     }
     // Keys, unlike their load, are spread evenly over the hashes.
     return range.storedBytes() > limits.maxRangeBytes()
-        ? halveRange(range, "it stores " + (range.storedBytes() >> 20) + " MiB")
+        ? splitByWidth(range, List.of(0.5), "it stores " + (range.storedBytes() >> 20) + " MiB")
         : Optional.empty();
   }
 
-  private Optional<Decision> splitByLoad(RangeLoad range, String reason) {
+  /** Each round of splits takes a warm-up, so a full range gets its share of the cores at once. */
+  private int countBusyChildren(RangeLoad range) {
+    double coresPerRange = (double) load.cluster().sumMillicores() / 1000 / load.ranges().size();
+    return range.busyPermille() < FULL_PERMILLE
+        ? 2
+        : (int) Math.max(2, Math.min(MAX_BUSY_CHILD_COUNT, Math.round(coresPerRange + 0.25)));
+  }
+
+  private Optional<Decision> splitByLoad(RangeLoad range, Surplus surplus, String reason) {
     HashRange hashes = range.entry().range();
     List<Long> quantiles = range.hashQuantiles();
     if (hashes.end() - hashes.start() == 1) {
       obstacles.add("partition " + range.getPartition() + " is busy with a single key");
       return Optional.empty();
     }
+    List<Double> cuts = surplus.listCuts();
     if (quantiles.isEmpty()) {
-      return halveRange(range, reason);
+      return splitByWidth(range, cuts, reason);
     }
     long hottest =
         Collections.max(
@@ -123,34 +142,52 @@ public final class RangePolicy {
               range,
               "isolated a key with %d%% of the load of partition %d: %s"
                   .formatted(hottestPercent, range.getPartition(), reason),
-              hottest,
-              hottest + 1));
+              LongStream.of(hottest, hottest + 1)));
     }
-    // The median is above the first hash, which would otherwise be hot.
+    // A cut at the first key would leave the first child without load.
+    int minIndex = quantiles.lastIndexOf(quantiles.get(0)) + 1;
+    int[] indexes =
+        cuts.stream()
+            .mapToInt(cut -> (int) Math.round(cut * quantiles.size()))
+            .map(index -> Math.max(minIndex, Math.min(quantiles.size() - 1, index)))
+            .distinct()
+            .toArray();
+    String positions =
+        IntStream.of(indexes)
+            .mapToObj(
+                index ->
+                    2 * index == quantiles.size()
+                        ? "the median"
+                        : 100 * index / quantiles.size() + "%")
+            .collect(Collectors.joining(" and "));
     return Optional.of(
         createSplit(
             range,
-            "split partition " + range.getPartition() + " at the median of its load: " + reason,
-            quantiles.get(quantiles.size() / 2)));
+            "split partition %d at %s of its load: %s"
+                .formatted(range.getPartition(), positions, reason),
+            IntStream.of(indexes).mapToLong(quantiles::get)));
   }
 
-  private Optional<Decision> halveRange(RangeLoad range, String reason) {
+  private Optional<Decision> splitByWidth(RangeLoad range, List<Double> cuts, String reason) {
     HashRange hashes = range.entry().range();
-    if (hashes.end() - hashes.start() < MIN_HALVED_WIDTH) {
-      obstacles.add("partition " + range.getPartition() + " is too narrow to halve: " + reason);
+    if (hashes.end() - hashes.start() < MIN_UNSAMPLED_WIDTH) {
+      obstacles.add("partition " + range.getPartition() + " is too narrow to split: " + reason);
       return Optional.empty();
     }
     return Optional.of(
         createSplit(
             range,
-            "halved partition " + range.getPartition() + ": " + reason,
-            (hashes.start() + hashes.end()) / 2));
+            "split partition " + range.getPartition() + " by its hashes: " + reason,
+            cuts.stream()
+                .mapToLong(
+                    cut ->
+                        hashes.start() + (long) (cut * (double) (hashes.end() - hashes.start())))));
   }
 
-  private static Decision createSplit(RangeLoad range, String description, long... splitHashes) {
+  private static Decision createSplit(RangeLoad range, String description, LongStream splitHashes) {
     HashRange hashes = range.entry().range();
     long[] bounds =
-        LongStream.concat(LongStream.of(hashes.start(), hashes.end()), LongStream.of(splitHashes))
+        LongStream.concat(LongStream.of(hashes.start(), hashes.end()), splitHashes)
             .distinct()
             .sorted()
             .toArray();
@@ -161,35 +198,66 @@ public final class RangePolicy {
     return new Decision(new RangeStep.Begin(List.of(range.getPartition()), children), description);
   }
 
-  /** Keeps the initial boundaries, so that no range has keys of two readers of partitions. */
+  /** Light ranges may have been split to even the nodes, so they merge only if those stay even. */
   private void addMerges() {
-    long delayMillis = limits.mergeDelay().toMillis() * history.getDelayFactor(load.timeMillis());
-    int index = 0;
-    while (index + 1 < load.ranges().size() && rangeCount > load.minRangeCount()) {
-      RangeLoad first = load.ranges().get(index);
-      RangeLoad second = load.ranges().get(++index);
-      long idleMillis = history.getIdleMillis(first, load.timeMillis());
-      if (idleMillis < delayMillis
-          || load.startsAtInitialBoundary(second.entry())
-          || first.storedBytes() + second.storedBytes() > limits.getMaxMergedBytes()) {
-        continue;
-      }
-      if (load.sealedRangeCount() >= MAX_SEALED_RANGE_COUNT) {
-        obstacles.add(
-            "no merges while %d replaced partitions keep their logs; a retention deletes them"
-                .formatted(load.sealedRangeCount()));
-        return;
-      }
-      decisions.add(createMerge(first, second, idleMillis));
-      rangeCount--;
-      index++;
+    List<Integer> indexes = listMergeIndexes(history::getLightMillis);
+    if (!indexes.isEmpty()
+        && !(history.hasDemandFallen()
+            && load.cluster().canPlaceEvenly(listMergedLoads(indexes)))) {
+      indexes = listMergeIndexes(history::getIdleMillis);
     }
+    if (!indexes.isEmpty() && load.sealedRangeCount() >= MAX_SEALED_RANGE_COUNT) {
+      obstacles.add(
+          "no merges while %d replaced partitions keep their logs; a retention deletes them"
+              .formatted(load.sealedRangeCount()));
+      return;
+    }
+    indexes.forEach(
+        index ->
+            decisions.add(createMerge(load.ranges().get(index), load.ranges().get(index + 1))));
   }
 
-  private static Decision createMerge(RangeLoad first, RangeLoad second, long idleMillis) {
+  /**
+   * Returns the first range of each pair whose streak is long enough. It keeps the initial
+   * boundaries, so that no range has keys of two readers of partitions.
+   */
+  private List<Integer> listMergeIndexes(ToLongBiFunction<RangeLoad, Long> streakMillis) {
+    long delayMillis = limits.mergeDelay().toMillis() * history.getDelayFactor(load.timeMillis());
+    List<Integer> indexes = new ArrayList<>();
+    int index = 0;
+    while (index + 1 < load.ranges().size() && rangeCount - indexes.size() > load.minRangeCount()) {
+      RangeLoad first = load.ranges().get(index);
+      RangeLoad second = load.ranges().get(index + 1);
+      if (streakMillis.applyAsLong(first, load.timeMillis()) >= delayMillis
+          && !load.startsAtInitialBoundary(second.entry())
+          && first.storedBytes() + second.storedBytes() <= limits.getMaxMergedBytes()
+          && first.surplus().isEmpty()
+          && second.surplus().isEmpty()) {
+        indexes.add(index++);
+      }
+      index++;
+    }
+    return indexes;
+  }
+
+  private List<Integer> listMergedLoads(List<Integer> mergeIndexes) {
+    List<Integer> loads = new ArrayList<>();
+    for (int index = 0; index < load.ranges().size(); index++) {
+      int permille = load.ranges().get(index).busyPermille();
+      loads.add(
+          mergeIndexes.contains(index - 1) ? loads.remove(loads.size() - 1) + permille : permille);
+    }
+    return loads;
+  }
+
+  private Decision createMerge(RangeLoad first, RangeLoad second) {
     return new Decision(
         RangeStep.Begin.createMerge(first.entry(), second.entry()),
-        "merged partitions %d and %d: they have been idle for %d s"
-            .formatted(first.getPartition(), second.getPartition(), idleMillis / 1000));
+        "merged partitions %d and %d: together they work %d%% of the time, and have been light for %d s"
+            .formatted(
+                first.getPartition(),
+                second.getPartition(),
+                (first.busyPermille() + second.busyPermille()) / 10,
+                history.getLightMillis(first, load.timeMillis()) / 1000));
   }
 }

@@ -21,7 +21,7 @@ class EqualRangeStepsTest {
       assertThat(steps).isNotEmpty();
       for (RangeStep.Begin step : steps) {
         assertThat(step.parents().size() * step.childRanges().size())
-            .isBetween(2, EqualRangeSteps.MAX_FAN_OUT);
+            .isBetween(2, RangeStep.MAX_FAN_OUT);
         int parent = step.parents().get(0);
         layout =
             applySteps(layout, step, new RangeStep.Switch(parent), new RangeStep.Start(parent));
