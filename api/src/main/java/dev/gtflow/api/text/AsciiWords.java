@@ -29,9 +29,29 @@ final class AsciiWords {
     return ((value | -value) >>> 63) - 1;
   }
 
+  /** Returns the mask of the lowest 1 to 8 bytes. */
+  static long createLowMask(int byteCount) {
+    return -1L >>> (Long.SIZE - byteCount * Byte.SIZE);
+  }
+
+  /** Returns the number of digits, from 0 to 8, with which {@code word} ends. */
+  static int countDigits(long word) {
+    return Long.numberOfTrailingZeros(markNonDigits(word)) / Byte.SIZE;
+  }
+
+  /** Returns the character that precedes the last 0 to 7 ones. */
+  static char getCharacter(long word, int followingCount) {
+    return (char) ((word >>> (followingCount * Byte.SIZE)) & 0xFF);
+  }
+
+  /** Replaces each digit by its value. */
+  static long subtractZeros(long word) {
+    return word ^ ZERO_DIGITS;
+  }
+
   /** Sets the high bit of the lowest non-digit, and of no lower byte. */
   static long markNonDigits(long word) {
-    long digits = word ^ ZERO_DIGITS;
+    long digits = subtractZeros(word);
     return ((digits + (0x7F - 9) * LOW_BITS) | digits) & HIGH_BITS;
   }
 
@@ -70,7 +90,7 @@ final class AsciiWords {
 
   /** Returns the value of each digit of a run in its byte. */
   static long extractDigits(long word, long runMask) {
-    return (word ^ ZERO_DIGITS) & (runMask >>> Byte.SIZE);
+    return subtractZeros(word) & (runMask >>> Byte.SIZE);
   }
 
   /** Adds 8 + 2 times each odd byte to the one below it. */

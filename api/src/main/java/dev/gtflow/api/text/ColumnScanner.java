@@ -14,6 +14,10 @@ import java.util.Arrays;
  * other step, here and in the field syntaxes, is a loop over arrays of longs without branches,
  * which the JIT compiler vectorizes. It does so only for loops of about a dozen operations, so they
  * must not be merged; see journal/field-parsing.md.
+ *
+ * <p>A field usually ends alike in nearly all lines, as with a fixed number of fraction digits.
+ * Such a <i>suffix</i> needs no masks for each line, and the word before it is loaded in the same
+ * pass.
  */
 final class ColumnScanner {
   /**
@@ -24,6 +28,9 @@ final class ColumnScanner {
 
   private static final long[] ZEROS = new long[COLUMN_LENGTH];
 
+  /** The scalar parser takes the lines without the suffix, so at most this share may lack it. */
+  private static final int SUFFIX_EXCEPTION_DIVISOR = 64;
+
   final char delimiter;
 
   /** The index of the delimiter after the current field. */
@@ -32,7 +39,7 @@ final class ColumnScanner {
   /** The index of the last terminator that was skipped. */
   long[] positions = new long[COLUMN_LENGTH];
 
-  final long[] words = new long[COLUMN_LENGTH];
+  long[] words = new long[COLUMN_LENGTH];
   final long[] runMasks = new long[COLUMN_LENGTH];
   final long[] values = new long[COLUMN_LENGTH];
 
@@ -40,12 +47,27 @@ final class ColumnScanner {
   final long[] mismatches = new long[COLUMN_LENGTH];
 
   final long[] scratch = new long[COLUMN_LENGTH];
+
+  /** In an optional field, all bits for the lines in which it is empty, and otherwise 0. */
+  final long[] emptyMasks = new long[COLUMN_LENGTH];
+
+  /** The words before the suffix. */
+  private long[] nextWords = new long[COLUMN_LENGTH];
+
+  private final int[] exceptionLines = new int[MAX_SIZE / SUFFIX_EXCEPTION_DIVISOR + 1];
+  private int exceptionCount;
   private TextBatch batch = new TextBatch(new byte[0], 0, 0, 0);
   private boolean isFirstField;
   private boolean hasSkippedRun;
 
-  /** 1 if the next word includes the last terminator, and otherwise 0. */
-  private int overlapBytes;
+  /** Whether {@link #words} already has the words before the cursors. */
+  private boolean hasWords;
+
+  private boolean needsEmptyMasks;
+  private boolean isOptional;
+
+  /** Added to each cursor: 1 to include the last terminator, or minus the length of the suffix. */
+  private int cursorOffset;
 
   /** A bound on how far a loaded word extends before its line. */
   private int maxOverrunBytes;
@@ -74,16 +96,84 @@ final class ColumnScanner {
   void beginField(boolean isFirst) {
     isFirstField = isFirst;
     hasSkippedRun = false;
-    overlapBytes = 0;
+    hasWords = false;
+    isOptional = false;
+    cursorOffset = 0;
+    exceptionCount = 0;
     maxOverrunBytes++;
     long[] unused = fieldEnds;
     fieldEnds = positions;
     positions = unused;
   }
 
+  /** Makes the field's first load fill {@link #emptyMasks}. An empty field needs no suffix. */
+  void allowEmptyField() {
+    isOptional = true;
+    needsEmptyMasks = true;
+  }
+
+  /** Returns the word before the end of one line's field. */
+  long peekWord(int line) {
+    return loadTerminatedWord(batch.getArray(), line, (int) fieldEnds[line]);
+  }
+
+  /**
+   * Skips a suffix of {@code digitCount} digits, at most 7, and stores its digits in {@link
+   * #values}. It returns false, and skips nothing, unless nearly all lines have it.
+   *
+   * @param terminator the character that starts the suffix, or 0 for none
+   */
+  boolean trySkipSuffix(int digitCount, char terminator) {
+    int length = terminator == 0 ? digitCount : digitCount + 1;
+    boolean isWholeField = terminator == delimiter;
+    loadWords(isWholeField ? 0 : length);
+    long digitMask = AsciiWords.createLowMask(digitCount);
+    long terminatorMask = AsciiWords.createLowMask(length) ^ digitMask;
+    long terminators = AsciiWords.repeatCharacter(terminator);
+    long[] loaded = words;
+    for (int line = 0; line < getLineCount(); line++) {
+      mismatches[line] =
+          (AsciiWords.markNonDigits(loaded[line]) & digitMask)
+              | ((loaded[line] ^ terminators) & terminatorMask);
+    }
+    if (isOptional) {
+      clearEmptyMismatches();
+    }
+    hasWords = true;
+    if (!tryListExceptions()) {
+      return false;
+    }
+    for (int line = 0; line < getLineCount(); line++) {
+      values[line] = AsciiWords.subtractZeros(loaded[line]) & digitMask;
+    }
+    words = nextWords;
+    nextWords = loaded;
+    cursorOffset = -length;
+    if (isWholeField) {
+      long offset = cursorOffset;
+      for (int line = 0; line < getLineCount(); line++) {
+        positions[line] = fieldEnds[line] + offset;
+      }
+    }
+    return true;
+  }
+
+  /** Marks the lines that lack the skipped suffix. */
+  void finishField() {
+    for (int index = 0; index < exceptionCount; index++) {
+      mismatches[exceptionLines[index]] = 1;
+    }
+  }
+
+  void clearEmptyMismatches() {
+    for (int line = 0; line < getLineCount(); line++) {
+      mismatches[line] &= ~emptyMasks[line];
+    }
+  }
+
   /** Makes each later run of this field extend the previous one. It is empty if that has ended. */
   void extendRuns() {
-    overlapBytes = 1;
+    cursorOffset = 1;
   }
 
   /**
@@ -91,15 +181,34 @@ final class ColumnScanner {
    * line. Later fields may run past it, and then the first cannot start there.
    */
   void loadWords() {
-    // Between two loads, a cursor passes at most a run and its terminator.
-    maxOverrunBytes += Long.BYTES;
+    if (!hasWords) {
+      loadWords(0);
+    }
+    hasWords = false;
+  }
+
+  /** Unless {@code suffixLength} is 0, also loads the words that end that much earlier. */
+  private void loadWords(int suffixLength) {
+    // Between two loads, a cursor passes at most a suffix, a run and its terminator.
+    maxOverrunBytes += Long.BYTES + suffixLength;
     int terminatedCount = isFirstField ? getLineCount() : 0;
     while (terminatedCount < getLineCount() && batch.getStart(terminatedCount) < maxOverrunBytes) {
       terminatedCount++;
     }
-    loadTerminatedWords(batch.getArray(), getCursors(), terminatedCount);
-    loadWholeWords(
-        batch.getArray(), getCursors(), overlapBytes, words, terminatedCount, getLineCount());
+    loadTerminatedWords(words, cursorOffset, terminatedCount);
+    if (suffixLength == 0) {
+      loadWholeWords(terminatedCount);
+    } else {
+      loadTerminatedWords(nextWords, -suffixLength, terminatedCount);
+      loadWholeWordPairs(terminatedCount, suffixLength);
+    }
+    if (needsEmptyMasks) {
+      needsEmptyMasks = false;
+      long delimiters = delimiter;
+      for (int line = 0; line < getLineCount(); line++) {
+        emptyMasks[line] = AsciiWords.matchZero((words[line] & 0xFF) ^ delimiters);
+      }
+    }
   }
 
   /** Finds the run of digits before each cursor. */
@@ -113,11 +222,12 @@ final class ColumnScanner {
   /** Moves each cursor to the terminator of its run. */
   void skipRuns() {
     long[] cursors = getCursors();
-    long offset = overlapBytes;
+    long offset = cursorOffset;
     for (int line = 0; line < getLineCount(); line++) {
       positions[line] = cursors[line] + offset - AsciiWords.countBytes(runMasks[line]);
     }
     hasSkippedRun = true;
+    cursorOffset = Math.max(0, cursorOffset);
   }
 
   /** Marks exactly the lines whose run does not follow a delimiter. */
@@ -179,22 +289,47 @@ final class ColumnScanner {
     return hasSkippedRun ? positions : fieldEnds;
   }
 
-  private static void loadWholeWords(
-      byte[] array, long[] ends, int overlapBytes, long[] words, int fromLine, int toLine) {
-    for (int line = fromLine; line < toLine; line++) {
-      words[line] = Words.getWordBefore(array, (int) ends[line] + overlapBytes);
+  private boolean tryListExceptions() {
+    for (int line = findMismatch(0); line >= 0; line = findMismatch(line + 1)) {
+      if (exceptionCount > getLineCount() / SUFFIX_EXCEPTION_DIVISOR) {
+        exceptionCount = 0;
+        return false;
+      }
+      exceptionLines[exceptionCount++] = line;
+    }
+    return true;
+  }
+
+  private void loadWholeWords(int fromLine) {
+    byte[] array = batch.getArray();
+    long[] ends = getCursors();
+    for (int line = fromLine; line < getLineCount(); line++) {
+      words[line] = Words.getWordBefore(array, (int) ends[line] + cursorOffset);
     }
   }
 
-  private void loadTerminatedWords(byte[] array, long[] ends, int toLine) {
-    for (int line = 0; line < toLine; line++) {
-      int end = (int) ends[line] + overlapBytes;
-      int length = Math.max(0, end - batch.getStart(line));
-      words[line] =
-          length >= Long.BYTES
-              ? Words.getWordBefore(array, end)
-              : Words.getPartialWordBefore(array, end, length)
-                  | ((long) delimiter << (length * Byte.SIZE));
+  private void loadWholeWordPairs(int fromLine, int distance) {
+    byte[] array = batch.getArray();
+    for (int line = fromLine; line < getLineCount(); line++) {
+      int end = (int) fieldEnds[line];
+      words[line] = Words.getWordBefore(array, end);
+      nextWords[line] = Words.getWordBefore(array, end - distance);
     }
+  }
+
+  private void loadTerminatedWords(long[] column, int offset, int toLine) {
+    byte[] array = batch.getArray();
+    long[] ends = getCursors();
+    for (int line = 0; line < toLine; line++) {
+      column[line] = loadTerminatedWord(array, line, (int) ends[line] + offset);
+    }
+  }
+
+  private long loadTerminatedWord(byte[] array, int line, int end) {
+    int length = Math.max(0, end - batch.getStart(line));
+    return length >= Long.BYTES
+        ? Words.getWordBefore(array, end)
+        : Words.getPartialWordBefore(array, end, length)
+            | ((long) delimiter << (length * Byte.SIZE));
   }
 }

@@ -7,7 +7,7 @@ import static dev.gtflow.api.text.UnsignedSyntax.appendDigits;
 import static dev.gtflow.api.text.UnsignedSyntax.hasOnlyDigits;
 
 import dev.gtflow.api.codec.Text;
-import java.math.BigInteger;
+import java.util.Arrays;
 
 /**
  * A decimal, read as a fixed-point number.
@@ -20,12 +20,13 @@ record DecimalSyntax(int maxIntegerDigits, int scale, boolean isExact, long unit
   /** A word must also hold the sign and the delimiter. */
   private static final int MAX_COLUMN_INTEGER_DIGITS = Long.BYTES - 2;
 
+  private static final int MAX_GUESS_LINE_COUNT = 8;
   private static final long EMPTY_RUN_TERMINATOR = 0xFF;
   private static final long POINTS = AsciiWords.repeatCharacter('.');
   private static final long MINUS_SIGNS = AsciiWords.repeatCharacter('-');
 
   DecimalSyntax(int maxIntegerDigits, int scale, boolean isExact) {
-    this(maxIntegerDigits, scale, isExact, BigInteger.TEN.pow(scale).longValueExact());
+    this(maxIntegerDigits, scale, isExact, computePowerOfTen(scale));
   }
 
   @Override
@@ -54,18 +55,34 @@ record DecimalSyntax(int maxIntegerDigits, int scale, boolean isExact, long unit
   /** Covers decimals with at most 6 integer digits and 7 fraction digits. */
   @Override
   public void parseColumn(ColumnScanner scanner) {
-    findFractions(scanner);
-    scanner.skipRuns();
-    convertFractions(scanner, Math.min(scale, AsciiWords.MAX_RUN_LENGTH));
-    if (scale > AsciiWords.MAX_RUN_LENGTH) {
-      multiplyValues(scanner, unit / AsciiWords.MAX_RUN_WEIGHT);
+    int digitCount = guessFractionLength(scanner);
+    if (digitCount > 0 && scanner.trySkipSuffix(digitCount, '.')) {
+      Arrays.fill(scanner.mismatches, 0, scanner.getLineCount(), 0);
+    } else {
+      digitCount = AsciiWords.MAX_RUN_LENGTH;
+      findFractions(scanner);
+      scanner.skipRuns();
+      alignFractions(scanner);
     }
+    convertFractions(scanner, digitCount);
 
     findIntegers(scanner, Math.min(maxIntegerDigits, MAX_COLUMN_INTEGER_DIGITS));
     scanner.convertRuns(scanner.scratch, maxIntegerDigits);
     scanner.addWeightedDigits(unit);
     applySigns(scanner);
     scanner.skipRuns();
+  }
+
+  /** Returns the number of fraction digits in one of the first lines, or 0 if none has any. */
+  private static int guessFractionLength(ColumnScanner scanner) {
+    for (int line = 0; line < Math.min(scanner.getLineCount(), MAX_GUESS_LINE_COUNT); line++) {
+      long word = scanner.peekWord(line);
+      int length = AsciiWords.countDigits(word);
+      if (length <= AsciiWords.MAX_RUN_LENGTH && AsciiWords.getCharacter(word, length) == '.') {
+        return length;
+      }
+    }
+    return 0;
   }
 
   /** The run mask of a field without a point is 0, so that nothing is skipped. */
@@ -80,12 +97,26 @@ record DecimalSyntax(int maxIntegerDigits, int scale, boolean isExact, long unit
     }
   }
 
-  private void convertFractions(ColumnScanner scanner, int digitCount) {
+  /** Pads each fraction with zeros to 7 digits. */
+  private static void alignFractions(ColumnScanner scanner) {
     scanner.extractDigits(scanner.values);
     for (int line = 0; line < scanner.getLineCount(); line++) {
       scanner.values[line] <<= Long.numberOfLeadingZeros(scanner.runMasks[line]);
     }
-    int shift = (AsciiWords.MAX_RUN_LENGTH - digitCount) * Byte.SIZE;
+  }
+
+  /** Converts fractions of {@code digitCount} digits to the scale. */
+  private void convertFractions(ColumnScanner scanner, int digitCount) {
+    if (digitCount > scale) {
+      truncateFractions(scanner, (digitCount - scale) * Byte.SIZE);
+    }
+    scanner.convertDigits(scanner.values, Math.min(digitCount, scale));
+    if (digitCount < scale) {
+      multiplyValues(scanner, computePowerOfTen(scale - digitCount));
+    }
+  }
+
+  private void truncateFractions(ColumnScanner scanner, int shift) {
     if (isExact) {
       long truncatedDigits = (1L << shift) - 1;
       for (int line = 0; line < scanner.getLineCount(); line++) {
@@ -95,7 +126,10 @@ record DecimalSyntax(int maxIntegerDigits, int scale, boolean isExact, long unit
     for (int line = 0; line < scanner.getLineCount(); line++) {
       scanner.values[line] >>>= shift;
     }
-    scanner.convertDigits(scanner.values, digitCount);
+  }
+
+  private static long computePowerOfTen(int exponent) {
+    return exponent == 0 ? 1 : 10 * computePowerOfTen(exponent - 1);
   }
 
   private static void multiplyValues(ColumnScanner scanner, long factor) {

@@ -95,6 +95,7 @@ public final class FieldReader {
     for (int index = syntaxes.size() - 1; index >= 0; index--) {
       scanner.beginField(index == 0);
       syntaxes.get(index).parseColumn(scanner);
+      scanner.finishField();
       System.arraycopy(scanner.values, 0, values, index * ROW_COUNT, batch.getSize());
       for (int line = scanner.findMismatch(0); line >= 0; line = scanner.findMismatch(line + 1)) {
         scanner.positions[line] =

@@ -13,19 +13,16 @@ record OptionalSyntax(DecimalSyntax syntax) implements FieldSyntax {
 
   @Override
   public void parseColumn(ColumnScanner scanner) {
+    scanner.allowEmptyField();
     syntax.parseColumn(scanner);
-    long[] emptyMasks = scanner.scratch;
-    long delimiter = scanner.delimiter;
-    for (int line = 0; line < scanner.getLineCount(); line++) {
-      // If the cursor has not moved, the loaded word ends with the character before it.
-      long length = scanner.fieldEnds[line] - scanner.positions[line] - 1;
-      emptyMasks[line] = AsciiWords.matchZero(length | ((scanner.words[line] & 0xFF) ^ delimiter));
-    }
+    long[] emptyMasks = scanner.emptyMasks;
     for (int line = 0; line < scanner.getLineCount(); line++) {
       scanner.values[line] ^= (scanner.values[line] ^ EMPTY) & emptyMasks[line];
     }
+    long[] positions = scanner.positions;
     for (int line = 0; line < scanner.getLineCount(); line++) {
-      scanner.mismatches[line] &= ~emptyMasks[line];
+      positions[line] ^= (positions[line] ^ (scanner.fieldEnds[line] - 1)) & emptyMasks[line];
     }
+    scanner.clearEmptyMismatches();
   }
 }

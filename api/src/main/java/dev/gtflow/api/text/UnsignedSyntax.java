@@ -14,12 +14,22 @@ record UnsignedSyntax(int maxDigits) implements FieldSyntax {
 
   @Override
   public void parseColumn(ColumnScanner scanner) {
-    readRuns(scanner, scanner.values, maxDigits);
+    int firstLength = Math.min(maxDigits, AsciiWords.countDigits(scanner.peekWord(0)));
+    boolean isLong = firstLength > AsciiWords.MAX_RUN_LENGTH;
+    if (!isLong && firstLength > 0 && scanner.trySkipSuffix(firstLength, scanner.delimiter)) {
+      scanner.convertDigits(scanner.values, firstLength);
+      return;
+    }
+    boolean hasSuffix = isLong && scanner.trySkipSuffix(AsciiWords.MAX_RUN_LENGTH, '\0');
+    if (hasSuffix) {
+      scanner.convertDigits(scanner.values, AsciiWords.MAX_RUN_LENGTH);
+    } else {
+      readRuns(scanner, scanner.values, maxDigits);
+    }
     long weight = 1;
     for (int digitCount = AsciiWords.MAX_RUN_LENGTH;
-        digitCount < maxDigits && scanner.findMismatch(0) >= 0;
+        digitCount < maxDigits && ((hasSuffix && weight == 1) || scanner.findMismatch(0) >= 0);
         digitCount += AsciiWords.MAX_RUN_LENGTH) {
-      scanner.extendRuns();
       readRuns(scanner, scanner.scratch, maxDigits - digitCount);
       weight *= AsciiWords.MAX_RUN_WEIGHT;
       scanner.addWeightedDigits(weight);
@@ -32,6 +42,7 @@ record UnsignedSyntax(int maxDigits) implements FieldSyntax {
     scanner.skipRuns();
     scanner.checkDelimiters();
     scanner.convertRuns(results, maxDigits);
+    scanner.extendRuns();
   }
 
   /** Returns whether a range of {@code field} consists of one or more digits. */

@@ -25,6 +25,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class FieldReaderTest {
+  private static final Pattern DIGIT = Pattern.compile("[0-9]");
   private static final List<String> NOISE =
       List.of(
           "", " ", ",", ".", "-", "0", "9", "/", ":", "a", "Z", "_", "@", "[", "`", "{", "\t", "\r",
@@ -57,6 +58,27 @@ class FieldReaderTest {
         assertParsed(reader, line.copy(), delimiter, columns);
         assertParsed(reader, embedLine(line.toString(), random), delimiter, columns);
       }
+    }
+  }
+
+  /** Lines of one shape take the path for common suffixes, and the mutated ones its exceptions. */
+  @Property(tries = 300)
+  void agreesWithRegularExpressionsWhenNearlyAllLinesHaveOneShape(@ForAll long seed) {
+    Random random = new Random(seed);
+    LineFormat format = new LineFormat(',');
+    List<Column> columns =
+        Stream.generate(() -> addRandomColumn(format, random)).limit(random.nextInt(1, 5)).toList();
+    List<String> shapes = columns.stream().map(FieldReaderTest::drawValidField).toList();
+    List<String> lines =
+        Stream.generate(() -> varyShapes(columns, shapes, random))
+            .map(line -> random.nextInt(50) == 0 ? mutateLine(line, random) : line)
+            .limit(random.nextInt(1, TextBatch.MAX_SIZE + 1))
+            .toList();
+    FieldReader reader = format.createReader();
+    TextBatch batch = createBatch(lines, ',', random);
+
+    for (int index = 0; index < lines.size(); index++) {
+      assertParsed(reader, batch.getRecord(index), ',', columns);
     }
   }
 
@@ -174,6 +196,26 @@ class FieldReaderTest {
             reader -> reader.getOrDefault(field, -7));
       }
     }
+  }
+
+  private static String drawValidField(Column column) {
+    return Stream.generate(column.generator())
+        .filter(field -> field.matches(column.pattern()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Replaces the digits of each field, and leaves some optional fields empty. */
+  private static String varyShapes(List<Column> columns, List<String> shapes, Random random) {
+    return IntStream.range(0, columns.size())
+        .mapToObj(
+            index ->
+                "".matches(columns.get(index).pattern()) && random.nextInt(3) == 0
+                    ? ""
+                    : DIGIT
+                        .matcher(shapes.get(index))
+                        .replaceAll(digit -> generateString("0123456789", 1, random)))
+        .collect(Collectors.joining(","));
   }
 
   private static String generateString(String alphabet, int length, Random random) {
