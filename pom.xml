@@ -19,6 +19,7 @@
     <module>client</module>
     <module>runtime</module>
     <module>server</module>
+    <module>kafka-port</module>
     <module>cli</module>
     <module>testkit</module>
     <module>examples/word-count</module>
@@ -95,6 +96,11 @@
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
         <version>1.6.0-1</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.kafka</groupId>
+        <artifactId>kafka-clients</artifactId>
+        <version>4.4.0</version>
       </dependency>
       <dependency>
         <groupId>com.github.davidmoten</groupId>

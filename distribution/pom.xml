@@ -23,6 +23,11 @@
       <artifactId>gtflow-bench</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.gtflow</groupId>
+      <artifactId>gtflow-kafka-port</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <!-- Its dependencies come from its target/lib. -->
     <dependency>
       <groupId>dev.gtflow</groupId>

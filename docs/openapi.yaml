@@ -179,6 +179,7 @@ components:
         state: { type: string }
         dataDirectory: { type: string }
         httpUrl: { type: string }
+        kafkaAddress: { type: string, description: Empty without kafka.enabled }
         controller: { type: boolean }
         disk: { $ref: "#/components/schemas/DiskUsage" }
     DiskUsage:

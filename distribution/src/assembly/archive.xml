@@ -11,6 +11,7 @@
       <useProjectArtifact>false</useProjectArtifact>
       <excludes>
         <exclude>dev.gtflow:gtflow-connector-*</exclude>
+        <exclude>dev.gtflow:gtflow-kafka-port</exclude>
         <exclude>org.apache.kafka:*</exclude>
         <exclude>org.postgresql:*</exclude>
         <exclude>*:lz4-java</exclude>
@@ -39,6 +40,7 @@
       <useProjectArtifact>false</useProjectArtifact>
       <includes>
         <include>dev.gtflow:gtflow-connector-*</include>
+        <include>dev.gtflow:gtflow-kafka-port</include>
         <include>org.apache.kafka:*</include>
         <include>org.postgresql:*</include>
         <include>*:lz4-java</include>

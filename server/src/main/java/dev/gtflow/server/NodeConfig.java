@@ -27,6 +27,7 @@ import java.util.Set;
  *
  * @param address where other processes reach this node
  * @param listenHost the local interface to bind
+ * @param kafkaPort empty unless the node serves Kafka producers
  */
 public record NodeConfig(
     String nodeId,
@@ -36,6 +37,7 @@ public record NodeConfig(
     Peer address,
     String listenHost,
     int httpPort,
+    Optional<Integer> kafkaPort,
     Path dataDirectory,
     List<ServerAddress> servers,
     Map<Permission, String> tokens,
@@ -79,6 +81,7 @@ public record NodeConfig(
             address,
             listenHost,
             file.findInteger("http.port", 1, MAX_PORT).orElse(address.port() + 1),
+            readKafkaPort(file, address),
             file.getValue("data.directory", file::resolvePath),
             servers,
             tokens,
@@ -171,6 +174,13 @@ public record NodeConfig(
               + listed.get());
     }
     return listed.get();
+  }
+
+  private static Optional<Integer> readKafkaPort(ConfigFile file, Peer address) {
+    int port = file.findInteger("kafka.port", 1, MAX_PORT).orElse(address.port() + 2);
+    return file.findChoice("kafka.enabled", List.of(true, false)).orElse(false)
+        ? Optional.of(port)
+        : Optional.empty();
   }
 
   private static Map<Permission, String> readTokens(ConfigFile file) {

@@ -118,8 +118,10 @@ public final class NodeProcess {
     // State grows far beyond its limit only in a call that does not return.
     HeapWatchdog.setStateBytesSource(() -> Math.min(state.getUsedBytes(), state.getLimitBytes()));
     registerProcessMetrics();
-    try (HttpServer http = createHttpServer()) {
+    try (HttpServer http = createHttpServer();
+        KafkaListener kafka = createKafkaListener()) {
       http.bind(new Peer(config.listenHost(), config.httpPort()), environment.getSocketLoop());
+      kafka.bind(environment.getSocketLoop());
       CompletableFuture<Void> removal =
           callOnMainLoop(() -> node.getControl().whenRemoved())
               .thenRun(
@@ -183,9 +185,10 @@ public final class NodeProcess {
                 config.dataDirectory().toString(),
                 config.getHttpUrl(),
                 new NodeProfile(
-                    config.zone(),
-                    config.maxFaultTolerance().orElse(StripeGroups.MAX_TOLERANCE),
-                    tasks.stateMemoryBytes())),
+                        config.zone(),
+                        config.maxFaultTolerance().orElse(StripeGroups.MAX_TOLERANCE),
+                        tasks.stateMemoryBytes())
+                    .withKafkaPort(config.kafkaPort().orElse(0))),
             StorageSettings.DEFAULT,
             config.checkpointInterval().map(tasks::withCheckpointInterval).orElse(tasks))
         .withTopology(config.topology());
@@ -212,6 +215,20 @@ public final class NodeProcess {
         tls == null ? null : tls.createServerContext(ClientAuth.NONE),
         environment.getMemoryBudget(),
         node.getMetrics());
+  }
+
+  private KafkaListener createKafkaListener() throws IOException {
+    if (config.kafkaPort().isEmpty()) {
+      return KafkaListener.NONE;
+    }
+    TlsSettings tls = network.tls();
+    return KafkaListener.loadFactory()
+        .createListener(
+            node,
+            environment.getMemoryBudget(),
+            network.authenticator(),
+            new Peer(config.listenHost(), config.kafkaPort().get()),
+            tls == null ? null : tls.createServerContext(ClientAuth.NONE));
   }
 
   private void registerProcessMetrics() {

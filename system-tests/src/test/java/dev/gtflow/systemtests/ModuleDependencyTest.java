@@ -45,6 +45,7 @@ class ModuleDependencyTest {
           control              | control     | protocol
           runtime              | runtime     | api protocol storage
           server               | server      | api protocol client storage control runtime
+          kafka-port           | kafka       | api protocol client control runtime server
           cli                  | cli         | api protocol client server
           testkit              | testkit     | api protocol runtime
           bench                | bench       | api protocol client cli

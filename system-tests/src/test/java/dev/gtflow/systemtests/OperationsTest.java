@@ -120,6 +120,7 @@ class OperationsTest {
         firstServer.role(),
         port,
         port + 1,
+        port + 2,
         firstServer.dataDirectory().resolveSibling(id),
         firstServer.logFile().resolveSibling(id + ".log"));
   }

@@ -28,6 +28,14 @@ public final class LoadOptions {
   @Option(names = "--separate-clients", description = "Give each producer its own connections.")
   public boolean hasSeparateClients;
 
+  @Option(
+      names = "--kafka",
+      description = "Send telemetry with Kafka's client; needs kafka.enabled.")
+  public boolean usesKafka;
+
+  @Option(names = "--kafka-set", description = "A setting of that client, as KEY=VALUE.")
+  public Map<String, String> kafkaSettings = new HashMap<>();
+
   @Option(names = "--processes", description = "Processes that share the gateways.")
   public int processCount = 1;
 

@@ -7,6 +7,7 @@ import dev.gtflow.bench.measure.LatencyRecorder;
 import dev.gtflow.bench.workload.Source;
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.LoadTestClients;
+import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
@@ -24,6 +25,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -170,7 +173,7 @@ public final class LoadRun implements AutoCloseable {
             options.workload.openStream(gatewayIndex, duration, checker::isRetired),
             options.syntax,
             checker.createInput(),
-            trackProducer(client, Source.PLANS, /* hasOwnConnections= */ false),
+            trackProducer(createOpener(client, Source.PLANS, /* hasOwnConnections= */ false)),
             () -> openTelemetryProducers(client, options)));
   }
 
@@ -178,8 +181,11 @@ public final class LoadRun implements AutoCloseable {
   private List<TrackedProducer> openTelemetryProducers(GtflowClient client, LoadOptions options) {
     ExecutorService executor = Executors.newFixedThreadPool(OPENING_THREAD_COUNT);
     try {
-      Supplier<TrackedProducer> opener =
-          () -> trackProducer(client, Source.TELEMETRY, options.hasSeparateClients);
+      Function<LongConsumer, LineSender> senderOpener =
+          options.usesKafka
+              ? createKafkaOpener(options)
+              : createOpener(client, Source.TELEMETRY, options.hasSeparateClients);
+      Supplier<TrackedProducer> opener = () -> trackProducer(senderOpener);
       List<CompletableFuture<TrackedProducer>> openings =
           Stream.generate(() -> CompletableFuture.supplyAsync(opener, executor))
               .limit(options.producersPerGateway)
@@ -192,18 +198,30 @@ public final class LoadRun implements AutoCloseable {
     }
   }
 
-  private TrackedProducer trackProducer(
+  private Function<LongConsumer, LineSender> createKafkaOpener(LoadOptions options) {
+    Map<String, Object> settings = KafkaSender.createSettings(job, options.kafkaSettings);
+    String topic = job.getName() + "." + Source.TELEMETRY.getName();
+    return listener -> new KafkaSender(settings, topic, options.syntax, listener, violations);
+  }
+
+  private Function<LongConsumer, LineSender> createOpener(
       GtflowClient client, Source source, boolean hasOwnConnections) {
-    return new TrackedProducer(
-        options -> {
-          try {
-            return hasOwnConnections
+    return listener -> {
+      ProducerOptions options = ProducerOptions.DEFAULT.withAcknowledgmentListener(listener);
+      try {
+        return LineSender.wrap(
+            hasOwnConnections
                 ? LoadTestClients.openProducer(client, job.getName(), source.getName(), options)
-                : client.openProducer(job.getName(), source.getName(), options);
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        },
+                : client.openProducer(job.getName(), source.getName(), options));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    };
+  }
+
+  private TrackedProducer trackProducer(Function<LongConsumer, LineSender> opener) {
+    return new TrackedProducer(
+        opener,
         scheduledNanos -> latencies.recordAcknowledgment(scheduledNanos, clock.getElapsedNanos()),
         violations);
   }

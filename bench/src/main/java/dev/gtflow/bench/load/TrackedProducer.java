@@ -1,8 +1,6 @@
 package dev.gtflow.bench.load;
 
 import dev.gtflow.bench.check.Violations;
-import dev.gtflow.client.Producer;
-import dev.gtflow.client.ProducerOptions;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
@@ -17,23 +15,22 @@ final class TrackedProducer {
   private final Queue<Sample> samples = new ConcurrentLinkedQueue<>();
   private final LongConsumer sampleListener;
   private final Violations violations;
-  private final Producer producer;
+  private final LineSender producer;
   private long sentCount;
   private long nextSampleNanos;
   private volatile long acknowledgedCount;
 
   /**
-   * {@code sampleListener} receives the scheduled time of one acknowledged line per millisecond.
+   * {@code opener} takes the listener for acknowledged counts. {@code sampleListener} receives the
+   * scheduled time of one acknowledged line per millisecond.
    */
   TrackedProducer(
-      Function<ProducerOptions, Producer> opener,
+      Function<LongConsumer, LineSender> opener,
       LongConsumer sampleListener,
       Violations violations) {
     this.sampleListener = sampleListener;
     this.violations = violations;
-    producer =
-        opener.apply(
-            ProducerOptions.DEFAULT.withAcknowledgmentListener(this::recordAcknowledgment));
+    producer = opener.apply(this::recordAcknowledgment);
   }
 
   void sendLine(long scheduledNanos, byte[] bytes, int offset, int length) {
@@ -42,7 +39,7 @@ final class TrackedProducer {
       nextSampleNanos = scheduledNanos + SAMPLE_INTERVAL_NANOS;
       samples.add(new Sample(sentCount, scheduledNanos));
     }
-    producer.send(bytes, offset, length);
+    producer.sendLine(bytes, offset, length);
   }
 
   long getAcknowledgedCount() {

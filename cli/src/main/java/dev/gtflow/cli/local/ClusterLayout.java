@@ -15,12 +15,17 @@ import java.util.stream.IntStream;
 
 /**
  * The shape of a local cluster. Node {@code i} listens on {@code basePort + 2 * i}, serves HTTP on
- * the next port and has the machine label {@code i % machineCount}.
+ * the next port and has the machine label {@code i % machineCount}. The nodes' Kafka ports follow
+ * those.
  */
 public record ClusterLayout(int nodeCount, int machineCount, int basePort) {
   public static final int DEFAULT_BASE_PORT = 7400;
 
   private static final int PORTS_PER_NODE = 2;
+
+  /** Includes the Kafka port, which most clusters do not bind. */
+  private static final int RESERVED_PORTS_PER_NODE = 3;
+
   private static final int MAX_NODE_COUNT = 2000;
   private static final int MAX_PORT_ATTEMPTS = 100;
 
@@ -30,7 +35,7 @@ public record ClusterLayout(int nodeCount, int machineCount, int basePort) {
   public ClusterLayout {
     checkRange("nodes", nodeCount, MAX_NODE_COUNT);
     checkRange("machines", machineCount, nodeCount);
-    checkRange("base port", basePort, 65_536 - PORTS_PER_NODE * nodeCount);
+    checkRange("base port", basePort, 65_536 - RESERVED_PORTS_PER_NODE * nodeCount);
   }
 
   /**
@@ -39,7 +44,7 @@ public record ClusterLayout(int nodeCount, int machineCount, int basePort) {
    */
   public static ClusterLayout withFreePorts(int nodeCount, int machineCount) {
     checkRange("nodes", nodeCount, MAX_NODE_COUNT);
-    int portCount = PORTS_PER_NODE * nodeCount;
+    int portCount = RESERVED_PORTS_PER_NODE * nodeCount;
     PortRange ports = PortRange.chooseListeningRange(PortRange.readEphemeralRange(), portCount);
     for (int attempt = 0; attempt < MAX_PORT_ATTEMPTS; attempt++) {
       int offset = ThreadLocalRandom.current().nextInt(ports.countPorts() - portCount + 1);
@@ -55,7 +60,7 @@ public record ClusterLayout(int nodeCount, int machineCount, int basePort) {
     // Reserve first: findUsedPort binds each port briefly, which could fail another layout's node.
     Optional<PortReservation> reservation =
         PortReservation.tryReserve(
-            new PortRange(basePort, basePort + PORTS_PER_NODE * nodeCount - 1));
+            new PortRange(basePort, basePort + RESERVED_PORTS_PER_NODE * nodeCount - 1));
     if (reservation.isEmpty()) {
       return false;
     }
@@ -88,6 +93,7 @@ public record ClusterLayout(int nodeCount, int machineCount, int basePort) {
         index < machineCount ? NodeRole.SERVER : NodeRole.WORKER,
         port,
         port + 1,
+        basePort + PORTS_PER_NODE * nodeCount + index,
         directory.resolve(id),
         directory.resolve("logs").resolve(id + ".log"));
   }

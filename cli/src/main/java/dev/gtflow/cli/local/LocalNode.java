@@ -11,6 +11,7 @@ public record LocalNode(
     NodeRole role,
     int port,
     int httpPort,
+    int kafkaPort,
     Path dataDirectory,
     Path logFile) {
 

@@ -57,6 +57,7 @@ final class NodeLauncher {
             "role=" + node.role(),
             "address=" + node.getAddress(),
             "http.port=" + node.httpPort(),
+            "kafka.port=" + node.kafkaPort(),
             "data.directory=" + node.dataDirectory()));
     Files.deleteIfExists(readyFile);
     PrivateFiles.createDirectories(Objects.requireNonNull(node.logFile().getParent()));

@@ -22,7 +22,10 @@ public record ClusterStatus(
   /** How many machines may fail at once: by design, and in addition to those failed now. */
   public record FaultTolerance(int configured, int present) {}
 
-  /** One node; {@code controller} is true for the Raft leader. */
+  /**
+   * One node; {@code controller} is true for the Raft leader, and {@code kafkaAddress} may be
+   * empty.
+   */
   public record NodeSummary(
       String id,
       String machine,
@@ -33,6 +36,7 @@ public record ClusterStatus(
       String state,
       String dataDirectory,
       String httpUrl,
+      String kafkaAddress,
       boolean controller,
       DiskUsage disk) {
     public NodeSummary withDisk(DiskUsage newDisk) {
@@ -46,6 +50,7 @@ public record ClusterStatus(
           state,
           dataDirectory,
           httpUrl,
+          kafkaAddress,
           controller,
           newDisk);
     }

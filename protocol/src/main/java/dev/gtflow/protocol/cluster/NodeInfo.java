@@ -4,6 +4,7 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.Since;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * One process of the cluster.
@@ -67,6 +68,13 @@ public record NodeInfo(
 
   public boolean isRunning() {
     return state != NodeState.DOWN;
+  }
+
+  /** Returns where this node serves Kafka producers, if it does. */
+  public Optional<Peer> findKafkaAddress() {
+    return profile.kafkaPort() == 0
+        ? Optional.empty()
+        : Optional.of(new Peer(address.host(), profile.kafkaPort()));
   }
 
   public boolean hasFault() {

@@ -12,6 +12,7 @@ import dev.gtflow.protocol.wire.Since;
  * @param formatLevel the highest {@link FormatLevel} of the node's release
  * @param extraTolerance the part of {@code max.fault.tolerance} above {@code maxTolerance}
  * @param millicores the CPU that the node may use at its start, or 0 if it is unknown
+ * @param kafkaPort where the node serves Kafka producers, or 0
  */
 public record NodeProfile(
     String zone,
@@ -19,7 +20,8 @@ public record NodeProfile(
     long stateLimitBytes,
     int formatLevel,
     @Since(FormatLevel.V3) int extraTolerance,
-    @Since(FormatLevel.V4) int millicores) {
+    @Since(FormatLevel.V4) int millicores,
+    @Since(FormatLevel.V4) int kafkaPort) {
   public static final NodeProfile DEFAULT =
       new NodeProfile("", StripeGroups.MAX_TOLERANCE, Long.MAX_VALUE);
 
@@ -38,12 +40,18 @@ public record NodeProfile(
         stateLimitBytes,
         formatLevel,
         Math.max(0, toleranceSetting - StripeGroups.BASE_MAX_TOLERANCE),
-        0);
+        /* millicores= */ 0,
+        /* kafkaPort= */ 0);
   }
 
   public NodeProfile withMillicores(int newMillicores) {
     return new NodeProfile(
-        zone, maxTolerance, stateLimitBytes, formatLevel, extraTolerance, newMillicores);
+        zone, maxTolerance, stateLimitBytes, formatLevel, extraTolerance, newMillicores, kafkaPort);
+  }
+
+  public NodeProfile withKafkaPort(int port) {
+    return new NodeProfile(
+        zone, maxTolerance, stateLimitBytes, formatLevel, extraTolerance, millicores, port);
   }
 
   /** Returns {@code max.fault.tolerance}. A registration below format level 3 limits it. */

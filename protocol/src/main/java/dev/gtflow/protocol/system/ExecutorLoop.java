@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** An {@link EventLoop} on a single-threaded executor, which by itself would swallow failures. */
-final class ExecutorLoop implements EventLoop {
+public final class ExecutorLoop implements EventLoop {
   private static final Logger LOG = LoggerFactory.getLogger(ExecutorLoop.class);
   private static final long ORIGIN_NANOS = Math.min(0, System.nanoTime());
 
@@ -27,7 +27,7 @@ final class ExecutorLoop implements EventLoop {
   /** Known from the first action on. */
   private volatile @Nullable Thread thread;
 
-  ExecutorLoop(
+  public ExecutorLoop(
       ScheduledExecutorService executor, Runnable shutdown, Consumer<Throwable> haltHandler) {
     this.executor = executor;
     this.shutdown = shutdown;

@@ -16,8 +16,8 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Which accepted records of each HTTP producer are not known to be stored: those of unfinished
- * requests, and those that were lost with an earlier relay. See journal/http-relay.md.
+ * Which accepted records of each producer are not known to be stored: those of unfinished requests,
+ * and those that were lost with an earlier relay. See journal/http-relay.md.
  */
 final class OpenRequests {
   /**
@@ -88,6 +88,10 @@ final class OpenRequests {
 
   Optional<RecordSet> findMissingRecords(String producerId) {
     return Optional.ofNullable(missingByProducer.get(producerId));
+  }
+
+  boolean hasUnfinishedRequest(String producerId) {
+    return progressByProducer.containsKey(producerId);
   }
 
   /** Returns whether more of the producer's records may turn out to be missing. */

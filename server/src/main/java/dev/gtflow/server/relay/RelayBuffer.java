@@ -1,67 +1,31 @@
 package dev.gtflow.server.relay;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import dev.gtflow.client.producer.RecordBuffer;
-import dev.gtflow.protocol.admin.LaggingProducer;
 import dev.gtflow.protocol.admin.Retries;
-import dev.gtflow.protocol.env.Cancellable;
-import dev.gtflow.protocol.env.MemoryBudget;
-import dev.gtflow.protocol.ingest.ProduceBatch;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.ingest.StreamPosition;
-import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.RecordCursor;
 import dev.gtflow.runtime.source.HttpProducerTable;
 import dev.gtflow.runtime.task.TaskContext;
-import java.util.BitSet;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Objects;
+import dev.gtflow.server.relay.RelayAdmission.Call;
+import dev.gtflow.server.relay.RelayRequest.Response;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * One source's part of a relay task. It checks the numbers of HTTP requests, passes their new
- * records to the outbox, and answers when those and all the producer's earlier ones are stored.
+ * Serves the HTTP requests to one source at a relay task. It checks the numbers of HTTP requests,
+ * passes their new records to the outbox, and answers when those and all the producer's earlier
+ * ones are stored.
  */
 final class RelayBuffer {
-  /** A client that sends this much at a time has a backlog. */
-  private static final int MIN_BULK_BYTES = 256 << 10;
-
-  /** Backlogs wait beyond this, so that the records of live producers meet a short queue. */
-  private static final long BULK_QUEUE_BYTES = 8 << 20;
-
-  private static final long MAX_QUEUE_BYTES = 32 << 20;
-
-  private record Call(
-      RelayRequest request,
-      BitSet rangeIndexes,
-      CompletableFuture<RelayRequest.Response> response) {
-    int getByteCount() {
-      return request.body().records().length();
-    }
-
-    boolean isBulk() {
-      return getByteCount() >= MIN_BULK_BYTES;
-    }
-  }
-
   private final TaskContext context;
   private final HttpProducerTable producers;
   private final RequestHistory history;
   private final StalePositionGuard guard;
   private final OpenRequests requests;
   private final RelayOutbox outbox;
-  private final MemoryBudget waitingMemory;
-  private final BlockedProducers blockedProducers = new BlockedProducers();
-
-  /** Calls that wait for capacity in the outbox, by their number in order of arrival. */
-  private final Map<Long, Call> waitingCalls = new LinkedHashMap<>();
-
-  private long waitingCallCount;
+  private final RelayAdmission admission;
 
   RelayBuffer(
       TaskContext context,
@@ -70,132 +34,25 @@ final class RelayBuffer {
       StalePositionGuard guard,
       OpenRequests requests,
       RelayOutbox outbox,
-      MemoryBudget waitingMemory) {
+      RelayAdmission admission) {
     this.requests = requests;
     this.context = context;
     this.producers = producers;
     this.history = history;
     this.guard = guard;
     this.outbox = outbox;
-    this.waitingMemory = waitingMemory;
+    this.admission = admission;
   }
 
-  CompletableFuture<RelayRequest.Response> handleRequest(RelayRequest request) {
-    if (!context.isProcessing()) {
-      throw Retries.createUnavailable("the relay is stopped or suspended");
-    }
-    RecordBuffer records = routeRecords(request);
-    Call call =
-        new Call(request, outbox.getQueues().selectIndexes(records), new CompletableFuture<>());
-    if (hasCapacity(call)) {
-      serveCall(call, records);
-    } else {
-      outbox.getQueues().claimRanges(call.rangeIndexes());
-      enqueueCall(call);
-    }
-    long startNanos = context.getLoop().nowNanos();
-    Cancellable timeout =
-        context
-            .getLoop()
-            .schedule(
-                MILLISECONDS.toNanos(RelayRequest.MAX_WAIT_MILLIS),
-                () -> handleTimeout(call, startNanos));
-    Cancellable blockReport =
-        context
-            .getLoop()
-            .schedule(
-                ProduceBatch.BLOCK_REPORT_DELAY.toNanos(), () -> reportBlock(request, startNanos));
-    return call.response()
-        .whenComplete(
-            (unused, cause) -> {
-              timeout.cancel();
-              blockReport.cancel();
-              if (cause == null) {
-                blockedProducers.recordResponse(request.producerId());
-              }
-              // An HTTP client reports no backlog, so only this request's wait is known.
-              long waitMillis = NANOSECONDS.toMillis(context.getLoop().nowNanos() - startNanos);
-              if (waitMillis >= LaggingProducer.MIN_LAG_MILLIS) {
-                context.reportProducerLag(
-                    request.partition().sourceName(),
-                    request.producerId(),
-                    waitMillis,
-                    call.getByteCount());
-              }
-            });
+  CompletableFuture<Response> handleRequest(RelayRequest request) {
+    NumberedRecords body = request.body();
+    return admission.submitCall(
+        request.producerId(),
+        List.of(new RelayAdmission.Part(request.producerId(), body.sequence(), body.records())),
+        (call, records) -> serveCall(request, call, records.get(0)));
   }
 
-  void finishRestore() {
-    outbox.startForwarding(this::serveWaitingCalls, this::rerouteWaitingCalls);
-  }
-
-  void close() {
-    outbox.close();
-    waitingMemory.close();
-  }
-
-  /** A waiting client sends nothing more, so idle timers must not take its keys for silent. */
-  private void reportBlock(RelayRequest request, long startNanos) {
-    long blockedNanos =
-        blockedProducers.recordTimeout(
-            request.producerId(), startNanos, context.getLoop().nowNanos());
-    context.getSourceQueue(request.partition().sourceName()).reportBlockedProducer(blockedNanos);
-  }
-
-  private void handleTimeout(Call call, long startNanos) {
-    reportBlock(call.request(), startNanos);
-    call.response()
-        .completeExceptionally(
-            Retries.createUnavailable("the source has not acknowledged the records yet"));
-  }
-
-  private void enqueueCall(Call call) {
-    if (!waitingMemory.tryAcquireBytes(call.getByteCount())) {
-      throw Retries.createUnavailable("the relay's buffer is full");
-    }
-    long callNumber = waitingCallCount++;
-    waitingCalls.put(callNumber, call);
-    Futures.onCompletion(call.response(), (unused, cause) -> dequeueCall(callNumber));
-  }
-
-  private void dequeueCall(long callNumber) {
-    Call call = waitingCalls.remove(callNumber);
-    if (call != null) {
-      waitingMemory.releaseBytes(call.getByteCount());
-    }
-  }
-
-  private void serveWaitingCalls() {
-    new LinkedHashMap<>(waitingCalls)
-        .forEach(
-            (callNumber, call) -> {
-              if (hasCapacity(call)) {
-                dequeueCall(callNumber);
-                serveCall(call, routeRecords(call.request()));
-              }
-            });
-  }
-
-  private void rerouteWaitingCalls() {
-    waitingCalls.replaceAll(
-        (callNumber, call) -> {
-          BitSet rangeIndexes = outbox.getQueues().selectIndexes(routeRecords(call.request()));
-          outbox.getQueues().claimRanges(rangeIndexes);
-          return new Call(call.request(), rangeIndexes, call.response());
-        });
-    serveWaitingCalls();
-  }
-
-  private boolean hasCapacity(Call call) {
-    return outbox.isOpen()
-        && !requests.hasInheritedRequest(call.request().producerId())
-        && outbox
-            .getQueues()
-            .hasCapacity(call.rangeIndexes(), call.isBulk() ? BULK_QUEUE_BYTES : MAX_QUEUE_BYTES);
-  }
-
-  private void serveCall(Call call, RecordBuffer records) {
-    RelayRequest request = call.request();
+  private void serveCall(RelayRequest request, Call<Response> call, RecordBuffer records) {
     try {
       StreamPosition stored =
           producers
@@ -205,7 +62,7 @@ final class RelayBuffer {
                       new RequestException(
                           RelayRequest.NOT_RESERVED, "the producer id is not reserved"));
       if (request.isAbandoning() && request.body().sequence() > stored.recordCount()) {
-        confirmPosition(call, stored, () -> respond(call, stored.recordCount()));
+        confirmPosition(request, call, stored, () -> respond(call, stored.recordCount()));
         return;
       }
       if (request.isAbandoning()) {
@@ -219,33 +76,39 @@ final class RelayBuffer {
               .orElse(stored.recordCount());
       if (request.body().sequence() > nextSequence || request.body().recordCount() == 0) {
         confirmPosition(
-            call,
-            stored,
-            () -> awaitRecords(call, nextSequence, () -> respond(call, nextSequence)));
-      } else if (comparison == RequestHistory.Comparison.DIFFERENT) {
-        confirmPosition(
+            request,
             call,
             stored,
             () ->
-                call.response()
-                    .completeExceptionally(createMismatchError(request, stored, nextSequence)));
-      } else if (comparison == RequestHistory.Comparison.UNKNOWN && !request.isReplay()) {
+                call.awaitRecords(
+                    request.producerId(), nextSequence, () -> respond(call, nextSequence)));
+      } else if (comparison == RequestHistory.Comparison.DIFFERENT) {
         confirmPosition(
+            request,
             call,
             stored,
-            () -> call.response().completeExceptionally(createUnverifiableError(request)));
+            () ->
+                call.response.completeExceptionally(
+                    createMismatchError(request, stored, nextSequence)));
+      } else if (comparison == RequestHistory.Comparison.UNKNOWN && !request.isReplay()) {
+        confirmPosition(
+            request,
+            call,
+            stored,
+            () -> call.response.completeExceptionally(createUnverifiableError(request)));
       } else if (request.body().sequence() < nextSequence
           && !request.isReplay()
           && guard.mayPrecedeRemoval(request.producerId(), request.body().sequence())) {
         confirmPosition(
+            request,
             call,
             stored,
-            () -> call.response().completeExceptionally(createStalePositionError(request)));
+            () -> call.response.completeExceptionally(createStalePositionError(request)));
       } else {
-        admitRecords(call, records, stored);
+        admitRecords(request, call, records, stored);
       }
     } catch (RequestException e) {
-      call.response().completeExceptionally(e);
+      call.response.completeExceptionally(e);
     }
   }
 
@@ -263,27 +126,19 @@ final class RelayBuffer {
   }
 
   /** A superseded relay, or a position that is lost in a failover, would give a false answer. */
-  private void confirmPosition(Call call, StreamPosition stored, Runnable action) {
-    if (producers.getDurableCount(call.request().producerId()) < stored.recordCount()) {
+  private void confirmPosition(
+      RelayRequest request, Call<Response> call, StreamPosition stored, Runnable action) {
+    if (producers.getDurableCount(request.producerId()) < stored.recordCount()) {
       context.requestCheckpoint();
       throw Retries.createUnavailable("the producer's position is not durable yet");
     }
-    confirmOwnership(call, action);
+    call.confirmOwnership(action);
   }
 
-  /** Without a quorum, the confirmation outlives the call, and must not retain its body. */
-  private void confirmOwnership(Call call, Runnable action) {
-    AtomicReference<Runnable> pendingAction = new AtomicReference<>(action);
-    Futures.onCompletion(call.response(), (unused, cause) -> pendingAction.set(() -> {}));
-    Futures.reportFailure(
-        context
-            .confirmOwnershipForQuery()
-            .thenRun(() -> Objects.requireNonNull(pendingAction.get()).run()));
-  }
-
-  private void admitRecords(Call call, RecordBuffer records, StreamPosition stored) {
-    String producerId = call.request().producerId();
-    NumberedRecords body = call.request().body();
+  private void admitRecords(
+      RelayRequest request, Call<Response> call, RecordBuffer records, StreamPosition stored) {
+    String producerId = request.producerId();
+    NumberedRecords body = request.body();
     long overlapCount = stored.recordCount() - body.sequence();
     boolean hasNewRecords = overlapCount < body.recordCount();
     if (hasNewRecords) {
@@ -298,12 +153,10 @@ final class RelayBuffer {
           producerId, history.addRequest(producerId, body.sequence(), stored, added));
     }
     outbox.addRecords(producerId, records, stored.recordCount());
-    if (call.isBulk()) {
-      // Such a client sends one request at a time, so latency limits its rate.
-      outbox.flushRecords();
-    }
-    awaitRecords(
-        call,
+    call.flushIfBulk();
+    // A client may discard all records below a count that it is told, so they must be stored.
+    call.awaitRecords(
+        producerId,
         body.sequence() + body.recordCount(),
         () -> {
           long storedCount =
@@ -312,24 +165,13 @@ final class RelayBuffer {
             respond(call, storedCount);
           } else {
             // A repeat writes no checkpoint, which would show that this relay is not superseded.
-            confirmOwnership(call, () -> respond(call, storedCount));
+            call.confirmOwnership(() -> respond(call, storedCount));
           }
         });
   }
 
-  /** A client may discard all records below a count that it is told, so they must be stored. */
-  private void awaitRecords(Call call, long recordCount, Runnable action) {
-    Cancellable wait = requests.awaitRecords(call.request().producerId(), recordCount, action);
-    Futures.onCompletion(call.response(), (unused, cause) -> wait.cancel());
-  }
-
-  private void respond(Call call, long recordCount) {
-    call.response().complete(new RelayRequest.Response(context.getEpoch(), recordCount));
-  }
-
-  private RecordBuffer routeRecords(RelayRequest request) {
-    return outbox.routeRecords(
-        request.producerId(), request.body().sequence(), request.body().records());
+  private void respond(Call<Response> call, long recordCount) {
+    call.response.complete(new Response(context.getEpoch(), recordCount));
   }
 
   private static RequestException createMismatchError(

@@ -288,7 +288,9 @@ final class RelayOutbox implements CheckpointParticipant {
         context
             .confirmOwnership()
             .thenRun(
-                () -> context.suspend("cannot forward HTTP records: " + failure.getMessage())));
+                () ->
+                    context.suspend(
+                        "cannot forward HTTP or Kafka records: " + failure.getMessage())));
   }
 
   private final class QueueListener implements RelayQueues.Listener {

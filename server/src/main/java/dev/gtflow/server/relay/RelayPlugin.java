@@ -7,9 +7,12 @@ import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.ingest.ProducerErrors;
+import dev.gtflow.protocol.ingest.SourcePartition;
 import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.runtime.host.TaskPlugin;
 import dev.gtflow.runtime.host.TaskRouter;
 import dev.gtflow.runtime.route.RouteService;
@@ -21,29 +24,32 @@ import dev.gtflow.runtime.task.TaskContext;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
-/** Runs the relay tasks, which partition records on behalf of HTTP producers. */
+/** Runs the relay tasks, which partition records on behalf of HTTP and Kafka producers. */
 public final class RelayPlugin implements TaskPlugin {
-  private record Relay(Map<String, RelayBuffer> buffers) implements TaskComponent {
-    CompletableFuture<RelayRequest.Response> handleRequest(RelayRequest request) {
-      String sourceName = request.partition().sourceName();
-      RelayBuffer buffer = buffers.get(sourceName);
-      if (buffer == null) {
+  private record SourceRelay(RelayAdmission admission, RelayBuffer http, KafkaRelay kafka) {}
+
+  private record Relay(Map<String, SourceRelay> sources) implements TaskComponent {
+    SourceRelay getSource(SourcePartition partition) {
+      SourceRelay source = sources.get(partition.sourceName());
+      if (source == null) {
         throw new RequestException(
-            ProducerErrors.UNKNOWN_SOURCE, "the job has no source \"" + sourceName + "\"");
+            ProducerErrors.UNKNOWN_SOURCE,
+            "the job has no source \"" + partition.sourceName() + "\"");
       }
-      return buffer.handleRequest(request);
+      return source;
     }
 
     @Override
     public CompletableFuture<Void> finishRestore() {
-      buffers.values().forEach(RelayBuffer::finishRestore);
+      sources.values().forEach(source -> source.admission().finishRestore());
       return CompletableFuture.completedFuture(null);
     }
 
     @Override
     public void close() {
-      buffers.values().forEach(RelayBuffer::close);
+      sources.values().forEach(source -> source.admission().close());
     }
   }
 
@@ -71,20 +77,40 @@ public final class RelayPlugin implements TaskPlugin {
 
   @Override
   public void start(TaskRouter router) {
-    connection
-        .getMessenger()
-        .serve(
-            RelayRequest.class,
-            Permission.NODE,
-            (sender, request) -> {
-              String producerName = request.partition().sourceName() + "/" + request.producerId();
-              router.execute(
-                  request.partition().task(),
-                  EntryNodes.class,
-                  nodes -> nodes.recordRequest(sender, producerName));
-              return router.call(
-                  request.partition().task(), Relay.class, relay -> relay.handleRequest(request));
-            });
+    Messenger messenger = connection.getMessenger();
+    messenger.serve(
+        RelayRequest.class,
+        Permission.NODE,
+        (sender, request) ->
+            callRelay(
+                router,
+                sender,
+                request.partition(),
+                request.producerId(),
+                source -> source.http().handleRequest(request)));
+    messenger.serve(
+        KafkaRelayRequest.class,
+        Permission.NODE,
+        (sender, request) ->
+            callRelay(
+                router,
+                sender,
+                request.partition(),
+                request.producerName(),
+                source -> source.kafka().handleRequest(request)));
+  }
+
+  private static <R> CompletableFuture<R> callRelay(
+      TaskRouter router,
+      Peer sender,
+      SourcePartition partition,
+      String producerName,
+      Function<SourceRelay, CompletableFuture<R>> handler) {
+    String qualifiedName = partition.sourceName() + "/" + producerName;
+    router.execute(
+        partition.task(), EntryNodes.class, nodes -> nodes.recordRequest(sender, qualifiedName));
+    return router.call(
+        partition.task(), Relay.class, relay -> handler.apply(relay.getSource(partition)));
   }
 
   @Override
@@ -92,7 +118,7 @@ public final class RelayPlugin implements TaskPlugin {
     if (context.getGroup().kind() != TaskGroup.Kind.RELAY) {
       return;
     }
-    Map<String, RelayBuffer> buffers = new LinkedHashMap<>();
+    Map<String, SourceRelay> sources = new LinkedHashMap<>();
     Map<String, HttpProducerTable> tables = new LinkedHashMap<>();
     for (JobEndpoints.Endpoint source :
         RouteService.describeEndpoints(context.getJob()).sources()) {
@@ -113,10 +139,15 @@ public final class RelayPlugin implements TaskPlugin {
                 history.removeProducer(producerId);
                 guard.removeProducer(producerId);
               });
+      KafkaStreamTable streams =
+          new KafkaStreamTable(settings.maxProducerCount(), context.getLoop()::nowNanos);
       context
           .getSourceQueue(source.name())
           .setUnreportedWait(
-              () -> producers.hasActiveProducer() ? nodeFailures.estimateWaitNanos() : 0);
+              () ->
+                  producers.hasActiveProducer() || streams.hasActiveStream()
+                      ? nodeFailures.estimateWaitNanos()
+                      : 0);
       OpenRequests requests = new OpenRequests();
       RelayOutbox outbox =
           new RelayOutbox(
@@ -132,12 +163,17 @@ public final class RelayPlugin implements TaskPlugin {
       }
       context.addParticipant("relay/" + sectionSuffix, outbox);
       tables.put(source.name(), producers);
-      buffers.put(
+      context.addParticipant("relay-kafka/" + sectionSuffix, streams);
+      RelayAdmission admission =
+          new RelayAdmission(context, source.name(), requests, outbox, memory.createShare());
+      sources.put(
           source.name(),
-          new RelayBuffer(
-              context, producers, history, guard, requests, outbox, memory.createShare()));
+          new SourceRelay(
+              admission,
+              new RelayBuffer(context, producers, history, guard, requests, outbox, admission),
+              new KafkaRelay(context, streams, requests, outbox, admission)));
     }
     HttpProducerTable.addComponent(context, tables);
-    context.addComponent(new Relay(buffers));
+    context.addComponent(new Relay(sources));
   }
 }

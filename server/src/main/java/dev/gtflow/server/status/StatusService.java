@@ -278,6 +278,7 @@ public final class StatusService {
         state,
         node.dataDirectory(),
         node.httpUrl(),
+        node.findKafkaAddress().map(Object::toString).orElse(""),
         node.id().equals(leaderId),
         disk);
   }
