@@ -99,10 +99,11 @@ record KafkaClients(String brokers, String token, Path certificate, Path logDire
     };
   }
 
+  /** Without {@code -E}, kcat exits once it has lost its connections to all brokers. */
   Sender startKcat(String topic, String compression) throws IOException {
     return startProcess(
         createKcatCommand(
-            "-P", "-K:", "-t", topic, "-z", compression, "-Xenable.idempotence=true"));
+            "-P", "-E", "-K:", "-t", topic, "-z", compression, "-Xenable.idempotence=true"));
   }
 
   List<String> createKcatCommand(String... arguments) {
