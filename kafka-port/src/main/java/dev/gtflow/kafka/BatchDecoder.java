@@ -217,7 +217,7 @@ final class BatchDecoder {
     if (length < 0) {
       return null;
     }
-    Bytes field = new Bytes(input.array(), input.position(), length);
+    Bytes field = new Bytes(input.array(), input.arrayOffset() + input.position(), length);
     input.position(input.position() + length);
     return field;
   }

@@ -34,7 +34,7 @@ public final class KafkaPort {
   /**
    * Batches wait this long for others, so that they share one call and one wake-up of each loop.
    */
-  private static final long LINGER_NANOS = MILLISECONDS.toNanos(Integer.getInteger("gtflow.l", 10));
+  private static final long LINGER_NANOS = MILLISECONDS.toNanos(10);
 
   private static final int LINGERS_PER_LATENCY_TARGET = 20;
   private static final long REVIEW_NANOS = MILLISECONDS.toNanos(500);

@@ -18,7 +18,7 @@ record Topic(
    * Clients map keys to partitions by this number, so it must never change. The Java client has
    * five batches in flight for each partition; journal/kafka-port.md compares other numbers.
    */
-  static final int DEFAULT_PARTITION_COUNT = Integer.getInteger("gtflow.p", 12);
+  static final int DEFAULT_PARTITION_COUNT = 12;
 
   int getPartitionCount() {
     return source.keyRule().findInputPartitionCount().orElse(DEFAULT_PARTITION_COUNT);
