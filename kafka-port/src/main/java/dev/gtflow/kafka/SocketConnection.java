@@ -146,7 +146,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
     while (target.hasRemaining() && !input.isEmpty()) {
       ByteBuf source = input.element();
       int byteCount = Math.min(source.readableBytes(), target.remaining());
-      source.readBytes(target.array(), target.position(), byteCount);
+      source.readBytes(target.array(), target.arrayOffset() + target.position(), byteCount);
       target.position(target.position() + byteCount);
       if (!source.isReadable()) {
         input.remove().release();
