@@ -66,6 +66,7 @@ public final class KeyPrefetcher {
 
   /** Finds the probable rows of the first {@code keyCount} keys, and loads them into the cache. */
   public void prefetchRows(int keyCount) {
+    store.getWriter().beginBatch(keyCount);
     long bits = 0;
     for (int index = 0; index < keyCount; index++) {
       bits += table.getHomeEntry(hashes[index]);
@@ -76,6 +77,7 @@ public final class KeyPrefetcher {
     long[] rows = table.rows;
     int rowLength = table.getRowOffset(1);
     int usedLength = columns.computeUsedRowLength(keyCount / 4);
+    usedLength = store.getWriter().copiesSelectedRows() ? rowLength : usedLength;
     for (int index = 0; index < keyCount; index++) {
       bits += loadWords(rows, slots[index] * rowLength, usedLength);
     }

@@ -8,7 +8,7 @@ import java.util.Arrays;
  * Encodes a slot's row fields as differences from their last checkpointed values: for each group of
  * 64 fields, a mask of those that changed and then their differences. Comparing with a copy keeps
  * change tracking off the per-record path. A large table has copies only of its recently selected
- * rows.
+ * rows. If most of those are selected once, {@link BatchRows} takes each first selection.
  */
 final class RowDeltas {
   /** The word index of a field whose differences {@link #readDelta} drops. */
@@ -19,6 +19,7 @@ final class RowDeltas {
   private final KeyTable table;
   private final MemoryAccount account;
   private final int fieldCount;
+  private final BatchRows batch;
   private long[] copies = new long[0];
   private int copiesLength;
 
@@ -37,6 +38,20 @@ final class RowDeltas {
     this.table = table;
     this.account = account;
     fieldCount = table.getRowOffset(1) - KeyTable.KEY_WORD_COUNT;
+    batch = new BatchRows(table, account, fieldCount);
+  }
+
+  boolean isSparse() {
+    return isSparse;
+  }
+
+  BatchRows getBatch() {
+    return batch;
+  }
+
+  /** Returns whether the slot has a copy that lasts until the next section. */
+  boolean isSaved(int slot) {
+    return savedSlots.contains(slot);
   }
 
   /** Must precede a row's changes. The other methods take only slots saved since {@link #trim}. */
@@ -66,6 +81,7 @@ final class RowDeltas {
 
   /** Drops all copies. All changes must have been written. */
   void clear() {
+    batch.clear();
     savedSlots = new SlotSet();
     setCopies(new long[0]);
     copyOffsets = new int[0];
@@ -90,7 +106,9 @@ final class RowDeltas {
       }
     } else {
       isSparse = true;
-      appendCopy(slot);
+      if (!batch.trySaveRow(slot)) {
+        appendCopy(slot);
+      }
     }
   }
 
@@ -125,12 +143,22 @@ final class RowDeltas {
 
   /** Writes the slot's changes, and returns whether any changed field is now nonzero. */
   boolean writeDelta(int slot, Encoder encoder) {
-    long[] rows = table.rows;
-    long[] copies = this.copies;
+    return writeDelta(
+        table.rows, getFieldOffset(slot), copies, copyOffsets[slot], fieldCount, encoder);
+  }
+
+  /** Like {@link #writeDelta(int, Encoder)}, for the fields and their copies at two offsets. */
+  static boolean writeDelta(
+      long[] rows,
+      int fieldOffset,
+      long[] copies,
+      int copyOffset,
+      int fieldCount,
+      Encoder encoder) {
     long usedBits = 0;
     for (int group = 0; group < fieldCount; group += Long.SIZE) {
-      int start = getFieldOffset(slot) + group;
-      int copyStart = copyOffsets[slot] + group;
+      int start = fieldOffset + group;
+      int copyStart = copyOffset + group;
       long mask = 0;
       for (int field = Math.min(fieldCount - group, Long.SIZE) - 1; field >= 0; field--) {
         mask = mask + mask + (rows[start + field] != copies[copyStart + field] ? 1 : 0);

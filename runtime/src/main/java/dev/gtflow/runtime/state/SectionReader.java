@@ -120,7 +120,10 @@ final class SectionReader {
       sectionColumns =
           names.stream().map(isImport ? this::getImportedColumn : this::getRestoredColumn).toList();
     }
-    readRowDeltas(decoder);
+    if (version >= SectionWriter.BATCH_DELTA_VERSION) {
+      readRowDeltas(decoder, /* hasDistances= */ false);
+    }
+    readRowDeltas(decoder, /* hasDistances= */ true);
     // One section of a larger node may alone exceed this node's state limit.
     while (decoder.getRemaining() > 0) {
       readKeyUpdate(decoder, isLocalKey);
@@ -171,7 +174,7 @@ final class SectionReader {
   }
 
   /** Decodes a batch of differences before applying any, so that the rows' cache misses overlap. */
-  private void readRowDeltas(Decoder decoder) {
+  private void readRowDeltas(Decoder decoder, boolean hasDistances) {
     int[] wordIndexes =
         sectionColumns.stream()
             .flatMapToInt(
@@ -187,7 +190,7 @@ final class SectionReader {
     int writerSlot = -1;
 
     for (long distance = decoder.readUnsigned(); distance != 0; distance = decoder.readUnsigned()) {
-      writerSlot += (int) distance;
+      writerSlot = (hasDistances ? writerSlot : -1) + (int) distance;
 
       int slot = findOrLoadSlot(writerSlot);
       int endCount =

@@ -12,7 +12,8 @@ import java.util.List;
  * StateSection}.
  *
  * <pre>
- * changes    = version, writer id, column names or none, row delta*, 0, key update*
+ * changes    = version, writer id, column names or none, batch delta*, 0, row delta*, 0, key update*
+ * batch delta = slot + 1, differences; versions below 4 lack them and their 0
  * row delta  = distance from the previous slot, differences (see RowDeltas)
  * key update = key, bound slot + 1 or 0, (clear?, column number, update)*, 0
  * clear      = column number + count of columns; only earlier releases wrote it
@@ -25,7 +26,8 @@ import java.util.List;
  */
 final class SectionWriter {
   static final int MIN_FORMAT_VERSION = 2;
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
+  static final int BATCH_DELTA_VERSION = 4;
   static final Codec<List<String>> NAMES_CODEC = Codecs.ofList(Codecs.STRING);
 
   private static final int PREFETCH_ROW_COUNT = 64;
@@ -74,6 +76,17 @@ final class SectionWriter {
   void markCellChanged(int slot) {
     markSelected(slot);
     updatedSlots.set(slot);
+  }
+
+  /** Precedes a batch of {@code recordCount} records. No key may be active. */
+  void beginBatch(int recordCount) {
+    rowDeltas.getBatch().finishBatch(boundSlots, updatedSlots);
+    rowDeltas.getBatch().countRecords(recordCount);
+  }
+
+  /** Returns whether a selection reads the whole row. */
+  boolean copiesSelectedRows() {
+    return rowDeltas.isSparse();
   }
 
   int countSelectedSlots() {
@@ -130,7 +143,10 @@ final class SectionWriter {
     boolean needsNames = hasChanges() && namedColumnCount != columns.getNames().size();
     NAMES_CODEC.write(encoder, needsNames ? columns.getNames() : List.of());
     namedColumnCount = needsNames ? columns.getNames().size() : namedColumnCount;
-    writeRowDeltas();
+    rowDeltas.getBatch().finishBatch(boundSlots, updatedSlots);
+    rowDeltas.getBatch().writeDeltas(encoder);
+    int selectedCount = selectedSlots.cardinality();
+    writeRowDeltas(selectedCount);
     for (int slot = updatedSlots.nextSetBit(0); slot >= 0; ) {
       int count = 0;
       for (; slot >= 0 && count < batchSlots.length; slot = updatedSlots.nextSetBit(slot + 1)) {
@@ -138,7 +154,9 @@ final class SectionWriter {
       }
       long bits = 0;
       for (int index = 0; index < count; index++) {
-        bits += table.rows[table.getRowOffset(batchSlots[index])];
+        bits +=
+            KeyPrefetcher.loadWords(
+                table.rows, table.getRowOffset(batchSlots[index]), table.getRowOffset(1));
       }
       loadedBits = bits + columns.prefetchChanges(batchSlots, count);
       for (int index = 0; index < count; index++) {
@@ -147,6 +165,7 @@ final class SectionWriter {
     }
     selectedSlots.clear();
     updatedSlots.clear();
+    rowDeltas.getBatch().finishSection(selectedCount);
     rowDeltas.trim();
     return new Bytes(encoder.getArray(), 0, encoder.getLength());
   }
@@ -174,17 +193,21 @@ final class SectionWriter {
 
   /** Follows {@link #writeRowDeltas}, which has written those of the bound slots. */
   private boolean hasRowChanges(int slot) {
-    return !boundSlots.contains(slot) && rowDeltas.hasChanges(slot);
+    return !boundSlots.contains(slot)
+        && (rowDeltas.getBatch().hasUnboundChanges(slot)
+            || (rowDeltas.isSaved(slot) && rowDeltas.hasChanges(slot)));
   }
 
-  private void writeRowDeltas() {
+  private void writeRowDeltas(int selectedCount) {
     int previousSlot = -1;
     // The hardware prefetcher covers dense slots, but not sparse ones.
-    int prefetchedLimit =
-        selectedSlots.cardinality() > table.getSlotLimit() / 2 ? Integer.MAX_VALUE : 0;
+    int prefetchedLimit = selectedCount > table.getSlotLimit() / 2 ? Integer.MAX_VALUE : 0;
     for (int slot = selectedSlots.nextSetBit(0);
         slot >= 0;
         slot = selectedSlots.nextSetBit(slot + 1)) {
+      if (!rowDeltas.isSaved(slot)) {
+        continue;
+      }
       if (slot >= prefetchedLimit) {
         prefetchedLimit = prefetchRows(slot);
       }
@@ -205,9 +228,13 @@ final class SectionWriter {
   private int prefetchRows(int firstSlot) {
     long bits = 0;
     int slot = firstSlot;
-    for (int count = 0; count < PREFETCH_ROW_COUNT && slot >= 0; count++) {
-      bits += rowDeltas.loadRow(slot);
-      slot = selectedSlots.nextSetBit(slot + 1);
+    for (int count = 0;
+        count < PREFETCH_ROW_COUNT && slot >= 0;
+        slot = selectedSlots.nextSetBit(slot + 1)) {
+      if (rowDeltas.isSaved(slot)) {
+        bits += rowDeltas.loadRow(slot);
+        count++;
+      }
     }
     loadedBits = bits;
     return slot < 0 ? Integer.MAX_VALUE : slot;
