@@ -149,6 +149,12 @@ check_mutation manifest_precedes_its_flush StateLog \
   'isManifestDue() || (flags != 0 && passFlushBytes == 0)' 'isManifestDue() || (flags != 0 && (lastFlushNumber = 0) == 0)'
 check_mutation checkpoint_omits_appended_entries AppendedEntries \
   'unloggedBytes += end - openEnd;' ''
+check_mutation flush_omits_appended_removals LargeCollection \
+  'listUnflushedRanges(), appended, removals)' 'listUnflushedRanges(), appended, null)'
+check_mutation checkpoint_omits_appended_removals LargeCollection \
+  'removals.hasUpdate(isFull) ? removals : null' 'false ? removals : null'
+check_mutation checkpoint_omits_batch_deltas BatchRows \
+  'encoder.writeRaw(deltas.getArray(), 0, deltas.getLength());' ''
 check_mutation filter_omits_subkeys RunEncoder \
   'addFingerprint(KeyFilter.computeFingerprint(keyFingerprint, position));' ''
 check_mutation record_overtakes_deferred_key StageInput \

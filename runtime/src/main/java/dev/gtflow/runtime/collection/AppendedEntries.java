@@ -14,9 +14,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Small entries that were added in ascending order, of which at least the last is not removed.
- * Adding one and removing the lowest ones touch only this object and the end of its open block, and
- * a checkpoint copies the new bytes. {@link BlockCursor} describes the records.
+ * Small entries, or removals, that were added in ascending order, of which at least the last is not
+ * removed. Adding one and removing the lowest ones touch only this object and the end of its open
+ * block, and a checkpoint copies the new bytes. {@link BlockCursor} describes the records.
  *
  * <pre>update = (length, records)*, 0</pre>
  */
@@ -31,7 +31,9 @@ final class AppendedEntries {
   private static final int MAX_HEADER_BYTES = 3;
 
   /** This object, its list, and the header of the open block. */
-  private static final int OVERHEAD_BYTES = 128;
+  private static final int OVERHEAD_BYTES = 136;
+
+  private static final int FINGER_BYTES = 96;
 
   private static final int SEALED_BLOCK_OVERHEAD_BYTES = 24;
 
@@ -69,6 +71,7 @@ final class AppendedEntries {
 
   private byte[] openBlock = new byte[MIN_BLOCK_BYTES];
   private int openEnd;
+  private final boolean holdsRemovals;
   private long heapBytes = OVERHEAD_BYTES + MIN_BLOCK_BYTES;
 
   /** The records of lower positions are removed. */
@@ -86,8 +89,15 @@ final class AppendedEntries {
 
   private long unflushedBytes;
 
+  /** It is at the entry that was found last, since a queue's next lookup is of its successor. */
+  private @Nullable BlockCursor finger;
+
+  /** The block of {@link #finger}, or negative if that is invalid. */
+  private int fingerIndex = -1;
+
   /** {@link #addEntry} must follow. */
-  AppendedEntries(long firstPosition) {
+  AppendedEntries(long firstPosition, boolean holdsRemovals) {
+    this.holdsRemovals = holdsRemovals;
     minPosition = firstPosition;
   }
 
@@ -121,13 +131,21 @@ final class AppendedEntries {
     return lastPosition;
   }
 
+  boolean hasFinger() {
+    return finger != null;
+  }
+
   boolean exceedsBlock() {
     return !sealedBlocks.isEmpty();
   }
 
   /** See {@link LargeCollection#prefetch}. */
   long prefetch(int depth) {
-    return depth == 0 ? heapBytes + unflushedBytes + openEnd : openBlock[openEnd - 1];
+    if (depth == 0) {
+      return heapBytes + unflushedBytes + openEnd;
+    }
+    return openBlock[openEnd - 1]
+        + (finger == null || fingerIndex < 0 ? 0 : finger.prefetch(depth - 1));
   }
 
   /** Returns whether {@code subkey} is above all entries. */
@@ -195,22 +213,62 @@ final class AppendedEntries {
     }
   }
 
+  EntryPages.@Nullable View findEntry(Text subkey, long position) {
+    if (position < minPosition || position > lastPosition) {
+      return null;
+    }
+    BlockCursor cursor = finger;
+    if (cursor == null || !tryAdvanceFinger(cursor, subkey, position)) {
+      cursor = cursor == null ? new BlockCursor() : cursor;
+      fingerIndex = seekEntry(cursor, subkey, position);
+      if (finger == null && fingerIndex == 0) {
+        finger = cursor;
+        heapBytes += FINGER_BYTES;
+      }
+      if (fingerIndex < 0 || !cursor.hasSubkey(subkey, position)) {
+        return null;
+      }
+    }
+    return createView(subkey, cursor);
+  }
+
   /** Returns the first entry at or above {@code subkey}. */
   EntryPages.@Nullable View findCeiling(Text subkey, long position) {
     if (position > lastPosition) {
       return null;
     }
-    long firstPosition = Math.max(position, minPosition);
     BlockCursor cursor = new BlockCursor();
+    return seekEntry(cursor, subkey, position) < 0 ? null : createView(cursor.getSubkey(), cursor);
+  }
+
+  private EntryPages.View createView(Text subkey, BlockCursor cursor) {
+    return new EntryPages.View(holdsRemovals ? EntryPage.REMOVED : 0, subkey, cursor.getValue());
+  }
+
+  /** Returns whether the finger's entry, or else its successor, has {@code subkey}. */
+  private boolean tryAdvanceFinger(BlockCursor cursor, Text subkey, long position) {
+    if (fingerIndex >= 0
+        && cursor.getPosition() < position
+        && !cursor.next()
+        && fingerIndex < sealedBlocks.size()) {
+      openBlock(cursor, ++fingerIndex, 0);
+      cursor.next();
+    }
+    return fingerIndex >= 0 && cursor.hasSubkey(subkey, position);
+  }
+
+  /** Moves to the first entry at or above {@code subkey}, and returns its block or -1. */
+  private int seekEntry(BlockCursor cursor, Text subkey, long position) {
+    long firstPosition = Math.max(position, minPosition);
     for (int index = findBlock(subkey, firstPosition); index <= sealedBlocks.size(); index++) {
       openBlock(cursor, index, 0);
       while (cursor.next()) {
         if (cursor.getPosition() >= firstPosition && cursor.getSubkey().compareTo(subkey) >= 0) {
-          return new EntryPages.View(0, cursor.getSubkey(), cursor.getValue());
+          return index;
         }
       }
     }
-    return null;
+    return -1;
   }
 
   /** Returns whether {@link #writeUpdate} has anything to write. */
@@ -293,6 +351,7 @@ final class AppendedEntries {
   }
 
   private void makeRoom(int byteCount, long position) {
+    fingerIndex = fingerIndex == sealedBlocks.size() ? -1 : fingerIndex;
     if (sealedBlocks.isEmpty()
         && openEnd > 0
         && BlockCursor.readPosition(openBlock, 0) < minPosition) {
@@ -321,6 +380,7 @@ final class AppendedEntries {
 
   /** Only the first block has such records. The first one that remains becomes complete. */
   private void dropRemovedRecords() {
+    fingerIndex = -1;
     BlockCursor cursor = new BlockCursor();
     openBlock(cursor, 0, 0);
     int removedEnd = 0;
@@ -367,6 +427,7 @@ final class AppendedEntries {
       heapBytes -= SEALED_BLOCK_OVERHEAD_BYTES + block.length;
     }
     dropped.clear();
+    fingerIndex = Math.max(-1, fingerIndex - blockCount);
     secondBlockPosition =
         sealedBlocks.isEmpty() ? Long.MAX_VALUE : BlockCursor.readPosition(getBlock(1), 0);
   }

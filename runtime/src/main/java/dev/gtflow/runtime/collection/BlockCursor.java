@@ -2,6 +2,7 @@ package dev.gtflow.runtime.collection;
 
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.codec.Words;
+import java.util.Arrays;
 
 /**
  * Decodes the records of {@link AppendedEntries}. A subkey is a position of eight bytes and an id.
@@ -66,6 +67,23 @@ final class BlockCursor {
 
   long getPosition() {
     return position;
+  }
+
+  boolean hasSubkey(Text other, long otherPosition) {
+    return position == otherPosition
+        && other.getLength() == Long.BYTES + idLength
+        && Arrays.equals(
+            records,
+            getIdOffset(),
+            offset - valueLength,
+            other.getArray(),
+            other.getOffset() + Long.BYTES,
+            other.getOffset() + other.getLength());
+  }
+
+  /** See {@link LargeCollection#prefetch}. */
+  long prefetch(int depth) {
+    return depth == 0 ? offset : records[Math.min(offset + Long.BYTES, end - 1)];
   }
 
   /** Returns a number that is equal for records with the same two lengths. */

@@ -17,12 +17,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One key's ordered map, large map or long list. Memory holds the changes since the last flush, and
- * the bounds of the stored positions. It also holds other entries until they are evicted. An entry
- * in the {@link EntryPages} is newer than one of the same subkey in the {@link AppendedEntries}.
+ * the bounds of the stored positions. It also holds other entries until they are evicted. Of one
+ * subkey, the entry in {@link #pages} is the newest, and that in {@link #appended} the oldest.
  *
  * <pre>
  * update = unlogged ranges, unflushed ranges, flags, stored bounds?, size, head index,
- *          appended entries?, entry*, 0
+ *          appended entries?, appended removals?, entry*, 0
  * entry  = length of the value + 2 or 1 for a removal, subkey, value
  * </pre>
  */
@@ -32,7 +32,7 @@ public final class LargeCollection extends CollectionBounds {
 
   private static final int APPENDED_PREFETCH_DEPTH = 3;
 
-  private static final int OBJECT_BYTES = 88;
+  private static final int OBJECT_BYTES = 96;
 
   /** Loading a small map costs about as much as this many lookups. */
   private static final int LOADING_READ_COUNT = 3;
@@ -40,12 +40,11 @@ public final class LargeCollection extends CollectionBounds {
   // The flags of an update.
   private static final int HAS_STORED_BOUNDS = 1;
   private static final int HAS_APPENDED_ENTRIES = 2;
+  private static final int HAS_REMOVALS = 4;
 
   /** Pages take more memory, so flushed entries above this size are dropped instead of moved. */
   private static final int MAX_MOVED_BYTES = 64 << 10;
 
-  private static final int MIN_READ_AHEAD_BYTES = 1 << 10;
-  private static final int READ_AHEAD_GROWTH_FACTOR = 4;
   private static final Text NO_VALUE = Text.of("");
 
   /** The entry count of a list, or a bound on that of a map. An ordered map's is 0. */
@@ -56,6 +55,9 @@ public final class LargeCollection extends CollectionBounds {
 
   private EntryPages pages = EntryPages.EMPTY;
   private @Nullable AppendedEntries appended;
+
+  /** Unflushed removals in ascending order. None is of the last appended entry. */
+  private @Nullable AppendedEntries removals;
 
   /** Until the next flush, after a change that {@link #appended} could not take. */
   private boolean usesOnlyPages;
@@ -69,7 +71,7 @@ public final class LargeCollection extends CollectionBounds {
   private byte readCount;
 
   /** Copies of stored entries. A list reuses an index only after all of those are deleted. */
-  private @Nullable EntryPages readAhead;
+  private @Nullable ReadAhead readAhead;
 
   public long getHeapBytes() {
     return OBJECT_BYTES
@@ -86,14 +88,19 @@ public final class LargeCollection extends CollectionBounds {
     if (depth == 0) {
       return size + unflushedPrefixEnd + unflushedRanges.length;
     }
-    return appended == null
-        ? pages.prefetch(depth - 1)
-        : appended.prefetch(depth - 1) + pages.prefetch(0);
+    return (appended == null
+            ? pages.prefetch(depth - 1)
+            : appended.prefetch(depth - 1) + pages.prefetch(0))
+        + (removals == null ? 0 : removals.prefetch(depth - 1))
+        + (readAhead == null ? 0 : readAhead.prefetch(depth - 1));
   }
 
   /** Returns how many depths {@link #prefetch} needs. */
   public int getPrefetchDepth() {
-    return appended == null && !pages.isEmpty() ? MAX_PREFETCH_DEPTH : APPENDED_PREFETCH_DEPTH;
+    if (appended == null) {
+      return pages.isEmpty() ? APPENDED_PREFETCH_DEPTH : MAX_PREFETCH_DEPTH;
+    }
+    return APPENDED_PREFETCH_DEPTH + (appended.hasFinger() ? 1 : 0);
   }
 
   /** Returns false if the collection is certainly empty. It reads nothing. */
@@ -153,40 +160,31 @@ public final class LargeCollection extends CollectionBounds {
   }
 
   /**
-   * Like {@link #findValue}, for a reader that will continue with the following entries. Each read
-   * takes several times as much as the previous one, up to {@code maxReadAheadBytes}.
+   * Like {@link #findValue}, for an element of a list, whose successors will be read next. Each
+   * read takes several times as much as the previous one, up to {@code maxReadAheadBytes}.
    */
   public @Nullable Text findValueInOrder(
       Text subkey, StoredEntries stored, long maxReadAheadBytes) {
-    long position = Subkeys.getPosition(subkey);
-    if (!needsRead(subkey)) {
-      return findValue(subkey, stored);
+    long index = Subkeys.getPosition(subkey);
+    Text element = readAhead != null && mayBeStored(index) ? readAhead.findElement(index) : null;
+    if (element != null) {
+      return element;
     }
-    EntryPages.View entry = readAhead == null ? null : readAhead.findEntry(subkey, position);
-    if (entry == null) {
-      long previousBytes = readAhead == null ? 0 : readAhead.getHeapBytes();
-      long targetBytes =
-          Math.max(
-              MIN_READ_AHEAD_BYTES,
-              Math.min(maxReadAheadBytes, READ_AHEAD_GROWTH_FACTOR * previousBytes));
-      EntryPages copies = new EntryPages();
-      stored.scanEntries(
-          subkey,
-          maxStoredPosition,
-          (next, value) -> {
-            copies.putEntry(0, next, Subkeys.getPosition(next), value);
-            return copies.getHeapBytes() < targetBytes;
-          });
-      readAhead = copies;
-      entry = copies.findEntry(subkey, position);
+    EntryPages.View entry = findEntry(subkey, index);
+    if (entry != null || isComplete() || !mayBeStored(index)) {
+      return entry == null ? null : entry.value();
     }
-    return entry == null ? null : entry.value();
+    readAhead = readAhead == null ? new ReadAhead() : readAhead;
+    readAhead.readElements(
+        subkey, maxStoredPosition, stored, Math.max(ReadAhead.PAGE_BYTES, maxReadAheadBytes));
+    return readAhead.findElement(index);
   }
 
   /** Sets an entry, or removes it if {@code value} is null. It reads nothing. */
   public void putEntry(Text subkey, @Nullable Text value, @Nullable Consumer<Runnable> undoLog) {
     long position = Subkeys.getPosition(subkey);
-    if (undoLog != null || (value == null && mayBeAppended(position, position))) {
+    if (undoLog != null
+        || (value == null && findAppendedEntry(appended, subkey, position) != null)) {
       moveAppendedEntries();
     }
     if (undoLog != null) {
@@ -204,6 +202,20 @@ public final class LargeCollection extends CollectionBounds {
     if (!tryAppend(subkey, position, value)) {
       putEntry(UNLOGGED | UNFLUSHED, subkey, position, value);
     }
+  }
+
+  /** Removes an entry outside a transaction, and is fastest if the last removal was below it. */
+  public void appendRemoval(Text subkey) {
+    if (!tryAppendRemoval(subkey, Subkeys.getPosition(subkey))) {
+      putEntry(subkey, null, null);
+    }
+  }
+
+  /** Returns whether all entries, stored ones too, are below {@code position}. */
+  public boolean endsBefore(long position) {
+    return position > maxStoredPosition
+        && pages.endsBefore(position)
+        && (appended == null || appended.getLastPosition() < position);
   }
 
   /** Sets an entry that no checkpoint of this task will hold. */
@@ -233,9 +245,16 @@ public final class LargeCollection extends CollectionBounds {
     PositionRanges.writeRanges(isFull ? listUnflushedRanges() : PositionRanges.NONE, encoder);
     AppendedEntries written = appended != null && appended.hasUpdate(isFull) ? appended : null;
     // Within one flush interval, a replay derives the bounds from the range deletions.
-    writeHeader(isFull, written == null ? 0 : HAS_APPENDED_ENTRIES, encoder);
+    AppendedEntries removed = removals != null && removals.hasUpdate(isFull) ? removals : null;
+    writeHeader(
+        isFull,
+        (written == null ? 0 : HAS_APPENDED_ENTRIES) | (removed == null ? 0 : HAS_REMOVALS),
+        encoder);
     if (written != null) {
       written.writeUpdate(isFull, encoder);
+    }
+    if (removed != null) {
+      removed.writeUpdate(isFull, encoder);
     }
     int writtenFlag = isFull ? UNFLUSHED : UNLOGGED;
     pages.editEntries(
@@ -281,20 +300,25 @@ public final class LargeCollection extends CollectionBounds {
         appended.markLogged();
       }
     }
+    if ((flags & HAS_REMOVALS) != 0) {
+      AppendedEntries.readUpdate(
+          decoder,
+          (entryFlags, subkey, position, value) -> {
+            if (!tryAppendRemoval(subkey, position)) {
+              replayRemoval(subkey, position);
+            }
+          });
+      if (removals != null) {
+        removals.markLogged();
+      }
+    }
     for (long tag = decoder.readUnsigned(); tag != 0; tag = decoder.readUnsigned()) {
       Text subkey = Codecs.TEXT.read(decoder);
       long position = Subkeys.getPosition(subkey);
-      if (tag == 1 && mayBeAppended(position, position)) {
-        moveAppendedEntries();
-      }
-      if (tag > 1 || mayBeStored(position)) {
-        putEntry(
-            UNFLUSHED,
-            subkey,
-            position,
-            tag > 1 ? valueConverter.apply(decoder.readRaw((int) tag - 2)) : null);
+      if (tag == 1) {
+        replayRemoval(subkey, position);
       } else {
-        pages.dropEntry(subkey, position);
+        putEntry(UNFLUSHED, subkey, position, valueConverter.apply(decoder.readRaw((int) tag - 2)));
       }
     }
   }
@@ -328,7 +352,7 @@ public final class LargeCollection extends CollectionBounds {
 
   /** Writes all that runs lack, which must be readable before the next read. */
   public void flushEntries(StoredEntries.Writer writer) {
-    FlushWriter ordered = new FlushWriter(writer, listUnflushedRanges(), appended);
+    FlushWriter ordered = new FlushWriter(writer, listUnflushedRanges(), appended, removals);
     pages.editEntries(
         /* includesLogged= */ true,
         (flags, subkey, value) -> {
@@ -341,7 +365,12 @@ public final class LargeCollection extends CollectionBounds {
     ordered.finish();
     if (appended != null) {
       appended.markFlushed();
+      if (removals != null && removals.getLastPosition() >= appended.getMinPosition()) {
+        appended.removeBelow(removals.getLastPosition() + 1);
+        mirrorsStoredEntries = false;
+      }
     }
+    removals = null;
     releaseEmptyPages();
     usesOnlyPages = false;
     clearUnloggedRanges();
@@ -373,9 +402,14 @@ public final class LargeCollection extends CollectionBounds {
 
   /** Returns the first entry in memory at or above {@code subkey}. */
   EntryPages.@Nullable View findCeiling(Text subkey) {
-    EntryPages.View entry = pages.findCeiling(subkey);
+    return findLower(findLower(pages.findCeiling(subkey), removals, subkey), appended, subkey);
+  }
+
+  /** Returns the ceiling of {@code subkey} in {@code entries} if it is below {@code entry}. */
+  private static EntryPages.@Nullable View findLower(
+      EntryPages.@Nullable View entry, @Nullable AppendedEntries entries, Text subkey) {
     EntryPages.View older =
-        appended == null ? null : appended.findCeiling(subkey, Subkeys.getPosition(subkey));
+        entries == null ? null : entries.findCeiling(subkey, Subkeys.getPosition(subkey));
     return older == null || (entry != null && entry.subkey().compareTo(older.subkey()) <= 0)
         ? entry
         : older;
@@ -396,7 +430,9 @@ public final class LargeCollection extends CollectionBounds {
   }
 
   private long getEntryBytes() {
-    return pages.getHeapBytes() + (appended == null ? 0 : appended.getHeapBytes());
+    return pages.getHeapBytes()
+        + (appended == null ? 0 : appended.getHeapBytes())
+        + (removals == null ? 0 : removals.getHeapBytes());
   }
 
   private EntryPages getWritablePages() {
@@ -415,11 +451,13 @@ public final class LargeCollection extends CollectionBounds {
 
   private EntryPages.@Nullable View findEntry(Text subkey, long position) {
     EntryPages.View entry = pages.findEntry(subkey, position);
-    if (entry != null || appended == null || !mayBeAppended(position, position)) {
-      return entry;
-    }
-    entry = appended.findCeiling(subkey, position);
-    return entry != null && entry.subkey().equals(subkey) ? entry : null;
+    entry = entry == null ? findAppendedEntry(removals, subkey, position) : entry;
+    return entry == null ? findAppendedEntry(appended, subkey, position) : entry;
+  }
+
+  private static EntryPages.@Nullable View findAppendedEntry(
+      @Nullable AppendedEntries entries, Text subkey, long position) {
+    return entries == null ? null : entries.findEntry(subkey, position);
   }
 
   private boolean mayBeAppended(long first, long last) {
@@ -429,16 +467,45 @@ public final class LargeCollection extends CollectionBounds {
   }
 
   private boolean tryAppend(Text subkey, long position, Text value) {
-    if (usesOnlyPages || !AppendedEntries.canHold(subkey, value) || !pages.endsBefore(position)) {
+    if (usesOnlyPages
+        || !AppendedEntries.canHold(subkey, value)
+        || !pages.endsBefore(position)
+        || (removals != null && removals.getLastPosition() >= position)) {
       return false;
     }
     if (appended == null) {
-      appended = new AppendedEntries(position);
+      appended = new AppendedEntries(position, /* holdsRemovals= */ false);
     } else if (!appended.endsBefore(subkey, position)) {
       return false;
     }
     appended.addEntry(subkey, position, value);
     return true;
+  }
+
+  /** A complete collection keeps its removals exact, so that it stays complete after a flush. */
+  private boolean tryAppendRemoval(Text subkey, long position) {
+    if (isComplete()
+        || !AppendedEntries.canHold(subkey, NO_VALUE)
+        || (appended != null && position >= appended.getLastPosition())
+        || (removals != null && !removals.endsBefore(subkey, position))
+        || pages.findEntry(subkey, position) != null) {
+      return false;
+    }
+    removals =
+        removals == null ? new AppendedEntries(position, /* holdsRemovals= */ true) : removals;
+    removals.addEntry(subkey, position, NO_VALUE);
+    return true;
+  }
+
+  private void replayRemoval(Text subkey, long position) {
+    if (findAppendedEntry(appended, subkey, position) != null) {
+      moveAppendedEntries();
+    }
+    if (mayBeStored(position)) {
+      putEntry(UNFLUSHED, subkey, position, null);
+    } else {
+      pages.dropEntry(subkey, position);
+    }
   }
 
   private void replayAppendedEntry(int flags, Text subkey, long position, Text value) {
@@ -458,7 +525,8 @@ public final class LargeCollection extends CollectionBounds {
     }
     moved.visitEntries(
         (flags, subkey, position, value) -> {
-          if (pages.findEntry(subkey, position) == null) {
+          if (pages.findEntry(subkey, position) == null
+              && findAppendedEntry(removals, subkey, position) == null) {
             putEntry(flags, subkey, position, value);
           }
         });

@@ -39,4 +39,10 @@ public interface StoredEntries {
    * visitor}, until that returns false. The texts are valid only during the visit.
    */
   void scanEntries(Text fromSubkey, long lastPosition, BiPredicate<Text, Text> visitor);
+
+  /**
+   * Like {@link #scanEntries}, but it ends with the page that has {@code subkey}, which must exist.
+   * It reads no newer run for the other entries, so those must never have been replaced or deleted.
+   */
+  void scanPage(Text subkey, BiPredicate<Text, Text> visitor);
 }

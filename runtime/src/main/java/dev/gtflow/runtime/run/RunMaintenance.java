@@ -10,6 +10,7 @@ import dev.gtflow.runtime.run.compaction.CompactionPlan;
 import dev.gtflow.runtime.run.compaction.CompactionPolicy;
 import dev.gtflow.runtime.run.compaction.RunInventory;
 import dev.gtflow.runtime.run.compaction.RunOutput;
+import dev.gtflow.runtime.run.format.ColumnSummary;
 import dev.gtflow.runtime.run.format.RunDescriptor;
 import dev.gtflow.runtime.run.read.ExpiryTimes;
 import dev.gtflow.runtime.run.read.Run;
@@ -54,7 +55,7 @@ final class RunMaintenance {
   /** The flushes that no manifest can name yet, oldest first, with their numbers. */
   private final Map<Run, Long> pendingFlushes = new LinkedHashMap<>();
 
-  /** Those of the flushes since the start. */
+  /** The columns that had filters in their last flush. */
   private final BitSet filteredColumns = new BitSet();
 
   private MergeState mergeState = MergeState.IDLE;
@@ -125,7 +126,9 @@ final class RunMaintenance {
   }
 
   void addFlush(RunReference flush, long flushNumber, BitSet flushFilteredColumns) {
-    filteredColumns.or(flushFilteredColumns);
+    for (ColumnSummary summary : flush.run().getDescriptor().columns()) {
+      filteredColumns.set(summary.column(), flushFilteredColumns.get(summary.column()));
+    }
     List<RunReference> references = new ArrayList<>(reader.getReferences());
     references.add(0, flush);
     reader.setReferences(references);

@@ -46,6 +46,14 @@ final class CollectionColumn extends UpdatedColumn implements ConvertibleColumn 
   private long unflushedEntryBytes;
   private boolean hasFilters;
 
+  /** A map's puts since the last flush, and those of them that were not above all entries. */
+  private long putCount;
+
+  private long unorderedPutCount;
+
+  /** Whether few puts before the last flush were unordered, so that bounds can replace filters. */
+  private boolean isAscending;
+
   /** The stored entries of the selected key. */
   private final StoredEntries stored;
 
@@ -56,6 +64,11 @@ final class CollectionColumn extends UpdatedColumn implements ConvertibleColumn 
           @Override
           public @Nullable Text findValue(Text subkey) {
             return store.getStoredEntries(name).findValue(subkey);
+          }
+
+          @Override
+          public void scanPage(Text subkey, BiPredicate<Text, Text> visitor) {
+            store.getStoredEntries(name).scanPage(subkey, visitor);
           }
 
           @Override
@@ -125,8 +138,11 @@ final class CollectionColumn extends UpdatedColumn implements ConvertibleColumn 
    */
   void putCountedEntry(Text subkey, @Nullable Text value) {
     LargeCollection cell = cells.get(store.currentSlot);
+    if (value != null && tryAppendCountedEntry(cell, subkey, value)) {
+      return;
+    }
     if (cell != null && cell.needsRead(subkey)) {
-      putEntry(subkey, value);
+      putMapEntry(cell, subkey, value);
       long size = getSize() + (value == null ? 0 : 1);
       setBounds(Math.min(size, getHeadIndex() + 1), size);
     } else {
@@ -134,7 +150,7 @@ final class CollectionColumn extends UpdatedColumn implements ConvertibleColumn 
       if (!wasPresent && value == null) {
         return;
       }
-      putEntry(subkey, value);
+      putMapEntry(cell, subkey, value);
       if (wasPresent != (value != null)) {
         setBounds(getHeadIndex(), getSize() + (wasPresent ? -1 : 1));
       }
@@ -148,7 +164,7 @@ final class CollectionColumn extends UpdatedColumn implements ConvertibleColumn 
     }
   }
 
-  /** Gives the runs filters of this column's subkeys, which have no useful order in a map. */
+  /** Gives the runs filters of this column's subkeys, unless its puts ascend. */
   void filterSubkeys() {
     hasFilters = true;
   }
@@ -258,7 +274,7 @@ final class CollectionColumn extends UpdatedColumn implements ConvertibleColumn 
   void flushEntries(int slot, StoredEntries.Writer writer) {
     LargeCollection cell = getOrCreateCell(slot);
     long previousBytes = cell.getHeapBytes();
-    if (hasFilters) {
+    if (hasFilters && !isAscending) {
       writer.filterSubkeys();
     }
     cell.flushEntries(writer);
@@ -299,6 +315,9 @@ final class CollectionColumn extends UpdatedColumn implements ConvertibleColumn 
 
   @Override
   void recordFlush() {
+    isAscending = putCount == 0 ? isAscending : unorderedPutCount < putCount / 4;
+    putCount = 0;
+    unorderedPutCount = 0;
     unflushedEntryBytes = 0;
   }
 
@@ -380,6 +399,32 @@ final class CollectionColumn extends UpdatedColumn implements ConvertibleColumn 
       cells.set(slot, null);
       cellCount--;
     }
+  }
+
+  private boolean tryAppendCountedEntry(@Nullable LargeCollection cell, Text subkey, Text value) {
+    putCount++;
+    if (cell != null && !cell.endsBefore(Subkeys.getPosition(subkey))) {
+      unorderedPutCount++;
+      return false;
+    }
+    if (isAscending) {
+      appendEntry(subkey, value);
+    } else {
+      putEntry(subkey, value);
+    }
+    setBounds(getHeadIndex(), getSize() + 1);
+    return true;
+  }
+
+  private void putMapEntry(@Nullable LargeCollection cell, Text subkey, @Nullable Text value) {
+    if (cell == null || value != null || !isAscending || store.isInTransaction()) {
+      putEntry(subkey, value);
+      return;
+    }
+    long previousBytes = cell.getHeapBytes();
+    cell.appendRemoval(subkey);
+    finishChange(cell, previousBytes);
+    store.countChangedBytes(subkey.getLength());
   }
 
   private LargeCollection getOrCreateCell(int slot) {

@@ -23,6 +23,7 @@ final class MapColumn<M, V> extends CellColumn implements MapState<M, V>, Conver
   private final StateCodec<V> valueCodec;
   private final @Nullable MapEntryCache<V> cache;
   private final CollectionColumn largeMaps;
+  private final MapSubkeys subkeys;
 
   /** The bucket of each running {@code forEach}, which a change replaces by a copy. */
   private final List<byte[]> scannedBuckets = new ArrayList<>();
@@ -43,6 +44,7 @@ final class MapColumn<M, V> extends CellColumn implements MapState<M, V>, Conver
     this.keyCodec = new StateCodec<>(store, keyCodec);
     this.valueCodec = new StateCodec<>(store, valueCodec);
     this.largeMaps = largeMaps;
+    subkeys = new MapSubkeys(keyCodec.getSchema());
     hasConstantKeys = keyCodec.hasImmutableValues() && CodecClasses.isCacheable(keyCodec);
     largeMaps.filterSubkeys();
     cache = RowStateGenerator.createEntryCache(store, valueCodec);
@@ -65,7 +67,7 @@ final class MapColumn<M, V> extends CellColumn implements MapState<M, V>, Conver
   @Override
   public @Nullable V get(M mapKey) {
     if (isLarge()) {
-      Text value = largeMaps.findValue(encodeKey(mapKey));
+      Text value = largeMaps.findValue(subkeys.createSubkey(encodeKey(mapKey)));
       return value == null ? null : valueCodec.decode(value);
     } else if (!cells.contains(store.currentSlot)) {
       return null;
@@ -95,7 +97,7 @@ final class MapColumn<M, V> extends CellColumn implements MapState<M, V>, Conver
     BiConsumer<Text, Text> visitor =
         (key, value) -> action.accept(keyCodec.decode(key), valueCodec.decode(value));
     if (isLarge()) {
-      largeMaps.visitEntries(visitor);
+      largeMaps.visitEntries((subkey, value) -> visitor.accept(subkeys.createKey(subkey), value));
     } else {
       visitBucket(visitor);
     }
@@ -113,7 +115,7 @@ final class MapColumn<M, V> extends CellColumn implements MapState<M, V>, Conver
   /** Sets or removes an entry of the selected key, without counting that as a change. */
   void replayEntry(Text key, @Nullable Text value) {
     if (isLarge()) {
-      largeMaps.putCountedEntry(key, value);
+      putLargeEntry(key, value);
       return;
     }
     byte[] bucket = putEntry(store.currentSlot, key, value, /* isChange= */ false);
@@ -188,6 +190,10 @@ final class MapColumn<M, V> extends CellColumn implements MapState<M, V>, Conver
     return lastEncodedKey;
   }
 
+  private void putLargeEntry(Text key, @Nullable Text value) {
+    largeMaps.putCountedEntry(subkeys.createSubkey(key), value);
+  }
+
   private boolean isLarge() {
     return !largeMaps.isEmpty(store.currentSlot);
   }
@@ -244,7 +250,7 @@ final class MapColumn<M, V> extends CellColumn implements MapState<M, V>, Conver
 
   /** Above the size limit, {@code key} must exist and {@code value} must not grow. */
   private void checkOversizedEntry(Text key, Text value) {
-    Text previous = isLarge() ? largeMaps.findValue(key) : findInBucket(key);
+    Text previous = isLarge() ? largeMaps.findValue(subkeys.createSubkey(key)) : findInBucket(key);
     if (previous == null) {
       throw keyCodec.exceedsLimit(key) ? keyCodec.createSizeError() : valueCodec.createSizeError();
     }
@@ -255,7 +261,7 @@ final class MapColumn<M, V> extends CellColumn implements MapState<M, V>, Conver
 
   private void update(Text key, @Nullable Text value) {
     if (isLarge()) {
-      largeMaps.putCountedEntry(key, value);
+      putLargeEntry(key, value);
     } else if (tryCopyToLargeMap(updateBucket(key, value))) {
       clearBucket();
     }
@@ -265,7 +271,7 @@ final class MapColumn<M, V> extends CellColumn implements MapState<M, V>, Conver
   private boolean tryCopyToLargeMap(byte[] bucket) {
     boolean hasOutgrown = MapBucket.isOverloaded(bucket);
     if (hasOutgrown) {
-      visitBucket(largeMaps::putCountedEntry);
+      visitBucket(this::putLargeEntry);
     }
     return hasOutgrown;
   }

@@ -80,6 +80,20 @@ record StoredKeys(RunStore runs, ColumnIds ids, Conversions conversions) {
       }
 
       @Override
+      public void scanPage(Text subkey, BiPredicate<Text, Text> visitor) {
+        Lookup lookup = new Lookup(hash, storedKey, id, toBytes(subkey));
+        lookup.keepRecord();
+        runs.lookUp(lookup);
+        Bytes next = lookup.isFound() ? toBytes(subkey) : null;
+        while (next != null
+            && visitor.test(
+                toText(next),
+                conversions.convertEntry(id, lookup.getSchema(), toText(lookup.getValue())))) {
+          next = lookup.tryAdvance();
+        }
+      }
+
+      @Override
       public void scanEntries(Text fromSubkey, long lastPosition, BiPredicate<Text, Text> visitor) {
         EntryCursor cursor =
             runs.openCursor(hash, storedKey, id, toBytes(fromSubkey), createEnd(lastPosition));

@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +30,9 @@ final class StoreModel {
     COUNT
   }
 
+  /** A map key whose first field becomes its position. */
+  record EventId(long timeMillis, long hash) {}
+
   /** The handles of one store. */
   static final class States {
     final KeyedStore store;
@@ -36,6 +40,7 @@ final class StoreModel {
     final ValueState<String> value;
     final ListState<String> list;
     final MapState<String, String> map;
+    final MapState<EventId, String> eventMap;
     final OrderedMapState<String, String> orderedMap;
     final TimerColumn timer;
     final IdleTimerColumn idleTimer;
@@ -47,6 +52,7 @@ final class StoreModel {
       value = store.createValueState("value", Codecs.STRING);
       list = store.createListState("list", Codecs.STRING);
       map = store.createMapState("map", Codecs.STRING, Codecs.STRING);
+      eventMap = store.createMapState("events", Codecs.ofRecord(EventId.class), Codecs.STRING);
       orderedMap = store.createOrderedMapState("ordered", Codecs.STRING, Codecs.STRING);
       timer = store.createTimers("timer");
       idleTimer = store.createIdleTimers("idle", 1, () -> 0);
@@ -68,6 +74,10 @@ final class StoreModel {
     long idleDeadline = NO_DEADLINE;
     final ArrayDeque<String> list = new ArrayDeque<>();
     final Map<String, String> map = new HashMap<>();
+
+    /** In the order of insertion. */
+    final Map<EventId, String> eventMap = new LinkedHashMap<>();
+
     final TreeMap<Long, Map<String, String>> orderedMap = new TreeMap<>();
 
     Expected copy() {
@@ -78,6 +88,7 @@ final class StoreModel {
       copy.idleDeadline = idleDeadline;
       copy.list.addAll(list);
       copy.map.putAll(map);
+      copy.eventMap.putAll(eventMap);
       orderedMap.forEach((position, ids) -> copy.orderedMap.put(position, new HashMap<>(ids)));
       return copy;
     }
@@ -106,6 +117,9 @@ final class StoreModel {
     int keyNumber = random.nextInt(1 + random.nextInt(keyCount));
     String key = createKey(keyNumber);
     Expected expected = expectedByKey.computeIfAbsent(key, unused -> new Expected());
+    if (random.nextInt(3) == 0) {
+      states.store.getPrefetcher().prefetchRows(0);
+    }
     states.selectKey(key);
     int outcome = random.nextInt(4);
     if (outcome < 2) {
@@ -192,6 +206,7 @@ final class StoreModel {
                     || entry.getValue().value != null
                     || !entry.getValue().list.isEmpty()
                     || !entry.getValue().map.isEmpty()
+                    || !entry.getValue().eventMap.isEmpty()
                     || !entry.getValue().orderedMap.isEmpty())
         .map(Map.Entry::getKey)
         .toList();
@@ -240,7 +255,7 @@ final class StoreModel {
   }
 
   private void changeRandomly(States states, Expected expected) {
-    switch (random.nextInt(12)) {
+    switch (random.nextInt(14)) {
       case 0 -> {
         expected.rowCount = random.nextInt(3);
         states.row.set(Field.COUNT, expected.rowCount);
@@ -261,6 +276,7 @@ final class StoreModel {
       case 6, 7 -> changeMap(states.map, expected.map);
       case 8, 9 -> changeOrderedMap(states.orderedMap, expected.orderedMap);
       case 10 -> slideWindow(states.orderedMap, expected.orderedMap);
+      case 11, 12 -> slideEventMap(states.eventMap, expected.eventMap);
       default -> {
         if (random.nextInt(4) == 0) {
           clearKey(states, expected);
@@ -362,6 +378,40 @@ final class StoreModel {
     }
   }
 
+  /** Puts mostly ascending keys, and removes them mostly in the order of their insertion. */
+  private void slideEventMap(MapState<EventId, String> map, Map<EventId, String> expected) {
+    long end = expected.keySet().stream().mapToLong(EventId::timeMillis).max().orElse(-300);
+    int maxSize = random.nextInt(random.nextInt(4) == 0 ? 60 : 400);
+    for (int remaining = drawOperationCount(); remaining > 0; remaining--) {
+      end += random.nextInt(12);
+      EventId id = drawEventId(random.nextInt(30) == 0 ? end - random.nextInt(1000) : end);
+      if (random.nextInt(8) > 0) {
+        String text = random.nextInt(20) == 0 ? createText() : "v" + random.nextInt(20);
+        expected.put(id, text);
+        map.put(id, text);
+      }
+      EventId other = drawEventId(end - random.nextInt(2000));
+      if (random.nextInt(10) == 0) {
+        assertThat(map.get(other)).isEqualTo(expected.get(other));
+      } else if (random.nextInt(50) == 0) {
+        expected.remove(other);
+        map.remove(other);
+      }
+      for (int count = 0; count < 2 && expected.size() > maxSize; count++) {
+        EventId oldest = expected.keySet().iterator().next();
+        expected.remove(oldest);
+        map.remove(oldest);
+        if (random.nextInt(20) == 0) {
+          assertThat(map.get(oldest)).isNull();
+        }
+      }
+    }
+  }
+
+  private EventId drawEventId(long timeMillis) {
+    return new EventId(timeMillis, random.nextInt(-1, 2) * Long.MAX_VALUE);
+  }
+
   private void assertKeyMatches(States states, Expected expected) {
     assertThat(states.row.get(Field.COUNT)).isEqualTo(expected.rowCount);
     assertThat(states.value.get()).isEqualTo(expected.value);
@@ -377,6 +427,10 @@ final class StoreModel {
     states.map.forEach((id, text) -> assertThat(entries.put(id, text)).isNull());
     assertThat(entries).isEqualTo(expected.map);
     assertThat(states.map.isEmpty()).isEqualTo(expected.map.isEmpty());
+    Map<EventId, String> events = new HashMap<>();
+    states.eventMap.forEach((id, text) -> assertThat(events.put(id, text)).isNull());
+    assertThat(events).isEqualTo(expected.eventMap);
+    assertThat(states.eventMap.isEmpty()).isEqualTo(expected.eventMap.isEmpty());
     boolean isWhole = random.nextBoolean();
     long first = isWhole ? Long.MIN_VALUE : drawPosition();
     long last = isWhole ? Long.MAX_VALUE : Math.max(first, drawPosition());
@@ -397,7 +451,7 @@ final class StoreModel {
   }
 
   private static void clearKey(States states, Expected expected) {
-    List.of(states.row, states.value, states.list, states.map, states.orderedMap)
+    List.of(states.row, states.value, states.list, states.map, states.eventMap, states.orderedMap)
         .forEach(state -> state.clear());
     states.timer.cancel();
     states.idleTimer.cancel();
@@ -407,6 +461,7 @@ final class StoreModel {
     expected.idleDeadline = NO_DEADLINE;
     expected.list.clear();
     expected.map.clear();
+    expected.eventMap.clear();
     expected.orderedMap.clear();
   }
 

@@ -21,6 +21,10 @@ final class StateProgram {
   private static final int MAX_BULK_COUNT = 1000;
   private static final int MAX_TEXT_LENGTH = 8000;
   private static final int POSITION_RANGE = 300;
+
+  /** Its entry has the last key of a window, which lies above all drawn keys. */
+  private static final long WINDOW_END_KEY = 2048;
+
   private static final List<String> IDS = List.of("", "a", "a\0", "b".repeat(300));
 
   /** Writes read nothing, so that a store's blind writes meet state that is not in memory. */
@@ -34,6 +38,7 @@ final class StateProgram {
           program -> program.states.list().add(program.drawCell(2000)),
           program -> program.states.timer().set(DISTANT_MILLIS + program.random.nextInt(1000)),
           program -> program.repeat(program::putEntry),
+          StateProgram::slideMapWindow,
           program -> program.repeat(() -> program.states.map().remove(program.drawMapKey())),
           program -> program.repeat(() -> program.states.list().add(program.drawCell(40))),
           program -> program.repeat(program::removeElement),
@@ -151,6 +156,17 @@ final class StateProgram {
 
   private void putEntry() {
     states.map().put(drawMapKey(), drawCell(40));
+  }
+
+  /** Most puts of a map then ascend, and so do most removals. */
+  private void slideMapWindow() {
+    Cell end = states.map().get(WINDOW_END_KEY);
+    long mapKey = end == null ? WINDOW_END_KEY + POSITION_RANGE : end.digest();
+    for (int count = random.nextInt(200); count > 0; count--) {
+      states.map().put(++mapKey, new Cell(count, ""));
+      states.map().remove(mapKey - POSITION_RANGE);
+    }
+    states.map().put(WINDOW_END_KEY, new Cell(mapKey, ""));
   }
 
   private void readEntry() {

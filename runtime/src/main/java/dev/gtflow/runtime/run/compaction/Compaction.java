@@ -131,13 +131,17 @@ public final class Compaction {
           value.length());
       Position limit = merge.findUncontestedLimit();
       if (limit != null) {
-        encoder.addSimilarPuts(record, limit);
+        encoder.addSimilarRecords(record, limit);
       }
     } else if (merge.getKind() == RecordKind.RANGE_END) {
       encoder.addRangeEnd(record.getPosition());
     } else if (plan.keepsTombstones()) {
       // An expired entry still hides its earlier values, which may expire later.
       encoder.addDeletion(record.getPosition(), covers);
+      Position limit = merge.findUncontestedLimit();
+      if (limit != null && !covers && record.getKind() == RecordKind.DELETE) {
+        encoder.addSimilarRecords(record, limit);
+      }
     }
   }
 

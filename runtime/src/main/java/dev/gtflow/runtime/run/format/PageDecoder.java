@@ -92,17 +92,19 @@ public final class PageDecoder {
 
   /**
    * Moves over the following records while they are below {@code limit} and differ from the present
-   * one only in their subkey's and value's bytes. That takes a few nanoseconds for each, and their
-   * encoding stays valid behind any copy of the present record.
+   * one only in their subkey's bytes and their short value. That takes a few nanoseconds for each,
+   * and their encoding stays valid behind any copy of the present record.
    *
    * @param limit must be above the present position
    * @param maxBytes the size after which no more records are skipped
    * @return the number of records
    */
   public int skipSimilarRecords(Position limit, int maxBytes) {
-    if ((attributes & (EXPIRES | KIND_MASK)) != 0 || offset == recordsEnd) {
+    if ((attributes & EXPIRES) != 0 || getKind() == RecordKind.RANGE_END || offset == recordsEnd) {
       return 0;
     }
+    boolean isPut = getKind() == RecordKind.PUT;
+    int storedLength = isPut ? valueLength : 0;
     byte[] page = data;
 
     int length = position.length;
@@ -113,28 +115,56 @@ public final class PageDecoder {
     int count = 0;
     for (; next < end; count++) {
       int suffixLength = page[next] & 0xFF;
+      int suffixStart = next + 1;
+      int nextLength = storedLength;
       if (suffixLength > maxSuffixLength) {
-        break;
+        suffixLength ^= HAS_VALUE_LENGTH;
+        if (suffixLength > maxSuffixLength || page[suffixStart] < 0) {
+          break;
+        }
+        nextLength = page[suffixStart++];
       }
       int sharedLength = length - suffixLength;
       // Otherwise it shares the byte in which its predecessor is below the limit.
       if (sharedLength <= matchLength) {
-        matchLength = matchSuffix(next + 1 - sharedLength, sharedLength, limit);
+        matchLength = matchSuffix(suffixStart - sharedLength, sharedLength, limit);
         if (matchLength < 0) {
           break;
         }
       }
-      copySuffix(next + 1, suffixLength);
-      next += 1 + suffixLength + valueLength;
+      copySuffix(suffixStart, suffixLength);
+      storedLength = nextLength;
+      next = suffixStart + suffixLength + storedLength;
     }
     offset = next;
-    valueOffset = next - valueLength;
+    valueOffset = next - storedLength;
+    valueLength = isPut ? storedLength : valueLength;
     return count;
   }
 
   /** Returns whether the next page starts with more records of the present key. */
   public boolean isKeyContinued() {
     return isLastKeyContinued && recordsEnd == pageEnd;
+  }
+
+  /** Returns a decoder at the same record, which then moves independently. */
+  public PageDecoder copy() {
+    PageDecoder copy = new PageDecoder();
+    copy.position.copyFrom(position);
+    copy.data = data;
+    copy.pageEnd = pageEnd;
+    copy.isLastKeyContinued = isLastKeyContinued;
+    copy.baseExpiry = baseExpiry;
+    copy.offset = offset;
+    copy.recordsEnd = recordsEnd;
+    copy.hash = hash;
+    copy.keyOffset = keyOffset;
+    copy.keyLength = keyLength;
+    copy.attributes = attributes;
+    copy.expiry = expiry;
+    copy.valueOffset = valueOffset;
+    copy.valueLength = valueLength;
+    return copy;
   }
 
   /** Returns the unsigned routing hash. */

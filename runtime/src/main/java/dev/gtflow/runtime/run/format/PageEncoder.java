@@ -98,13 +98,15 @@ final class PageEncoder {
   /**
    * Appends encoded records that follow a record equal to the last one of this page.
    *
-   * @param last the position of the last of them
+   * @param last is at the last of them
    */
-  void addEncodedRecords(byte[] source, int offset, int length, Position last) {
+  void addEncodedRecords(int offset, PageDecoder last) {
+    int length = last.getRecordEnd() - offset;
     ensureCapacity(length);
-    System.arraycopy(source, offset, buffer, size, length);
+    System.arraycopy(last.getPageArray(), offset, buffer, size, length);
     size += length;
-    position.copyFrom(last);
+    position.copyFrom(last.getPosition());
+    valueLength = last.getKind() == RecordKind.PUT ? last.getValue().length() : valueLength;
   }
 
   /** Returns whether {@link #addSimilarRecord} may follow the last record. */

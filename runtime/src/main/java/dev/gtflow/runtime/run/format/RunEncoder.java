@@ -113,9 +113,9 @@ public final class RunEncoder {
 
   /**
    * Copies the records that {@link PageDecoder#skipSimilarRecords} skips, as many as fit into the
-   * page. The last record that was added must be the present put of {@code source}.
+   * page. The last record that was added must be the present one of {@code source}.
    */
-  public void addSimilarPuts(PageDecoder source, Position limit) {
+  public void addSimilarRecords(PageDecoder source, Position limit) {
     if (filteredColumns.get(source.getPosition().getColumn())) {
       return;
     }
@@ -123,10 +123,11 @@ public final class RunEncoder {
     int count = source.skipSimilarRecords(limit, MAX_PAGE_FACTOR * pageBytes - page.getSize());
     if (count > 0) {
       int length = source.getRecordEnd() - start;
-      page.addEncodedRecords(source.getPageArray(), start, length, source.getPosition());
-      subkeyBounds.addRecord(source.getPosition(), RecordKind.PUT, isCovering);
+      page.addEncodedRecords(start, source);
+      subkeyBounds.addRecord(source.getPosition(), source.getKind(), isCovering);
       ColumnSummary.Builder column = getColumn(source.getPosition().getColumn());
-      column.putCount += count;
+      column.putCount += source.getKind() == RecordKind.PUT ? count : 0;
+      column.deletionCount += source.getKind() == RecordKind.PUT ? 0 : count;
       column.byteCount += length;
     }
   }

@@ -11,8 +11,9 @@ import java.util.BitSet;
  * subkeys of it.
  *
  * <p>For each key and column, the first eight bytes of every subkey that the page writes or deletes
- * are either at most the end of its last range tombstone, or between a low and a high bound. A
- * summary names its key and column by a hash, so a collision costs only a read.
+ * are either at most the end of its last range tombstone or of its leading deletions, or between a
+ * low and a high bound. A summary names its key and column by a hash, so a collision costs only a
+ * read.
  */
 final class SubkeyBounds {
   /** The column of a summary that stands for all columns of its key. */
@@ -94,6 +95,18 @@ final class SubkeyBounds {
       hasRangeEnd = true;
       hasBounds = false;
       coversBounds = false;
+      // Without trailing zeros, the subkey is the lowest of its prefix, and the range excludes it.
+      boolean excludesPrefix =
+          position.length <= Position.COLUMN_BYTES + Long.BYTES
+              && position.bytes[position.length - 1] != 0;
+      rangeEnd = position.getSubkeyPrefix() - (excludesPrefix ? 1 : 0);
+    } else if (kind == RecordKind.DELETE
+        && hasSubkey
+        && !covers
+        && !hasBounds
+        && !filteredColumns.get(column)) {
+      // A sliding window deletes far below its puts, and lookups lie between the two.
+      hasRangeEnd = true;
       rangeEnd = position.getSubkeyPrefix();
     } else if (hasSubkey || covers) {
       high = position.getSubkeyPrefix();

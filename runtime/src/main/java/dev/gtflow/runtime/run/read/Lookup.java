@@ -4,7 +4,9 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.run.format.Address;
 import dev.gtflow.runtime.run.format.KeyFilter;
 import dev.gtflow.runtime.run.format.PageDecoder;
+import dev.gtflow.runtime.run.format.PageLayout;
 import dev.gtflow.runtime.run.format.Position;
+import dev.gtflow.runtime.run.format.RecordKind;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,8 @@ public final class Lookup {
   private @Nullable Bytes value;
   private int schema;
   private long expiry;
+  private boolean keepsRecord;
+  private @Nullable PageDecoder record;
 
   /** {@code key} must not change until the look-up has ended. */
   public Lookup(int routingHash, Bytes key, int column, Bytes subkey) {
@@ -27,6 +31,30 @@ public final class Lookup {
     hasSubkey = !subkey.isEmpty();
     fingerprint =
         KeyFilter.computeFingerprint(address.hash(), key.array(), key.offset(), key.length());
+  }
+
+  /** Must precede the look-up if {@link #tryAdvance} follows it. */
+  public void keepRecord() {
+    keepsRecord = true;
+  }
+
+  /**
+   * Makes the result the entry that follows in the same page and column, if that is a put without
+   * an expiry, and returns its subkey. Newer runs may hide it.
+   */
+  public @Nullable Bytes tryAdvance() {
+    PageDecoder next =
+        Objects.requireNonNull(record, "keepRecord was not called, or the entry was not found");
+    if (!next.nextRecord()
+        || next.getKind() != RecordKind.PUT
+        || next.getExpiry() != PageLayout.NO_EXPIRY
+        || next.getPosition().getColumn() != address.position().getColumn()) {
+      return null;
+    }
+    value = next.getValue();
+    schema = next.getSchema();
+    expiry = next.getExpiry();
+    return next.getPosition().getSubkey();
   }
 
   public boolean isFound() {
@@ -52,6 +80,7 @@ public final class Lookup {
   }
 
   void setResult(PageDecoder put) {
+    record = keepsRecord ? put.copy() : null;
     value = put.getValue();
     schema = put.getSchema();
     expiry = put.getExpiry();
