@@ -33,6 +33,7 @@ import dev.gtflow.server.admin.AdminContext;
 import dev.gtflow.server.admin.AdminService;
 import dev.gtflow.server.admin.NodeDrain;
 import dev.gtflow.server.admin.ScalingService;
+import dev.gtflow.server.admin.ValueCheckPlugin;
 import dev.gtflow.server.artifact.ArtifactClient;
 import dev.gtflow.server.artifact.ArtifactHost;
 import dev.gtflow.server.artifact.ArtifactLoader;
@@ -159,6 +160,7 @@ public final class Node {
             List.of(
                 new SourcePlugin(services, settings.source()),
                 new SourceSamplePlugin(services),
+                new ValueCheckPlugin(services, artifacts, builder),
                 new SinkPlugin(services, settings.sink(), control.getJobCatalog()),
                 new BookmarkPlugin(messenger, environment.getMemoryBudget()),
                 new EntryNodePlugin(services),

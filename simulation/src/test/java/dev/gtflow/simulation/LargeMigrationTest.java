@@ -18,16 +18,20 @@ import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.Simulator;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A migration of so many keys that it shares their runs. */
 class LargeMigrationTest {
   private static final int KEY_COUNT = 80_000;
+  private static final AtomicLong CHECKED_COUNT = new AtomicLong();
   private static final Key<String> KEY = Key.ofString("key");
   private static final Output<String> OUTPUT = new Output<>("out", Codecs.STRING);
 
@@ -38,6 +42,7 @@ class LargeMigrationTest {
   private interface After {
     record Account(long number) {
       public Account {
+        CHECKED_COUNT.incrementAndGet();
         if (number == KEY_COUNT - 1) {
           throw new IllegalArgumentException("the last account is invalid");
         }
@@ -45,25 +50,67 @@ class LargeMigrationTest {
     }
   }
 
+  private final Simulator simulator = new Simulator(1);
+  private final DeployedJob job =
+      new DeployedJob(
+          simulator,
+          LargeMigrationTest::defineJob,
+          new DeployOptions(Map.of(), Optional.of(1), Map.of(), true, Map.of()));
+  private final AsyncProducer producer = job.openProducer("lines");
+
   @Test
-  void isUndoneIfTheNewCodeRefusesOneValue() {
-    Simulator simulator = new Simulator(1);
-    DeployedJob job =
-        new DeployedJob(
-            simulator,
-            LargeMigrationTest::defineJob,
-            new DeployOptions(Map.of(), Optional.of(1), Map.of(), true, Map.of()));
-    AsyncProducer producer = job.openProducer("lines");
+  void isRefusedWithoutAPauseIfTheNewCodeRefusesOneValue() {
+    sendNumbers(0, KEY_COUNT);
+    CompletableFuture<Void> upgrade = startUpgrade();
+    simulator.runUntil(() -> upgrade.isDone() || isPaused(), DeployedJob.TIMEOUT);
+    assertThat(upgrade).isDone();
+    assertRefused(upgrade);
+  }
+
+  @Test
+  void decodesOnlyTheTailDuringThePause() {
+    sendNumbers(0, KEY_COUNT - 1);
+    CHECKED_COUNT.set(0);
+    CompletableFuture<Void> upgrade = startUpgrade();
+    assertThat(simulator.runUntil(this::isPaused, DeployedJob.TIMEOUT)).isTrue();
+    assertThat(CHECKED_COUNT.getAndSet(0)).isGreaterThanOrEqualTo(KEY_COUNT - 1);
+    simulator.await(upgrade, DeployedJob.TIMEOUT);
+    assertThat(CHECKED_COUNT.get()).isLessThan(100);
+  }
+
+  /** One late key stays in the tail, and 70,000 are flushed. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 70_000})
+  void isUndoneIfTheOldCodeStoresARefusedValueAfterTheScan(int lateKeyCount) {
+    sendNumbers(-KEY_COUNT, 0);
+    CHECKED_COUNT.set(0);
+    CompletableFuture<Void> upgrade = startUpgrade();
+    assertThat(simulator.runUntil(() -> CHECKED_COUNT.get() >= KEY_COUNT, DeployedJob.TIMEOUT))
+        .isTrue();
+    sendNumbers(KEY_COUNT - 1, KEY_COUNT - 1 + lateKeyCount);
+    assertRefused(upgrade);
+  }
+
+  private CompletableFuture<Void> startUpgrade() {
+    return job.startUpgrade(Map.of("after", "true"));
+  }
+
+  private boolean isPaused() {
+    return job.getCluster().getNodes().stream()
+        .flatMap(node -> node.getNode().getControl().getClusterView().getJobs().stream())
+        .anyMatch(info -> info.state().isReconfiguring());
+  }
+
+  private void sendNumbers(int start, int end) {
     producer.append(
-        IntStream.range(0, KEY_COUNT).mapToObj(index -> Bytes.encodeUtf8("" + index)).toList());
+        IntStream.range(start, end).mapToObj(index -> Bytes.encodeUtf8("" + index)).toList());
     simulator.await(producer.flush(), DeployedJob.TIMEOUT);
+  }
 
-    assertThatThrownBy(
-            () -> simulator.await(job.startUpgrade(Map.of("after", "true")), DeployedJob.TIMEOUT))
+  private void assertRefused(CompletableFuture<Void> upgrade) {
+    assertThatThrownBy(() -> simulator.await(upgrade, DeployedJob.TIMEOUT))
         .hasMessageContaining("the last account is invalid");
-
-    producer.append(List.of(Bytes.encodeUtf8("" + (KEY_COUNT - 1))));
-    simulator.await(producer.flush(), DeployedJob.TIMEOUT);
+    sendNumbers(KEY_COUNT - 1, KEY_COUNT);
     assertThat(job.getSummary().state()).isEqualTo("running");
   }
 

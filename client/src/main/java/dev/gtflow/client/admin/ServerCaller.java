@@ -130,9 +130,12 @@ public final class ServerCaller {
   private final class Request<T> {
     private final CompletableFuture<T> result = new CompletableFuture<>();
     private String lastProblem = "no server has answered";
+    private Duration timeout = Duration.ZERO;
+    private Cancellable timer = Cancellable.NONE;
 
-    void start(Duration timeout, Function<Peer, CompletableFuture<T>> attempt) {
-      Cancellable timer = loop.schedule(timeout.toNanos(), () -> reportTimeout(timeout));
+    void start(Duration requestTimeout, Function<Peer, CompletableFuture<T>> attempt) {
+      timeout = requestTimeout;
+      restartTimer();
       Retries.retryWhile(loop, () -> !result.isDone(), () -> runAttempt(attempt))
           .whenComplete(
               (value, cause) -> {
@@ -150,10 +153,18 @@ public final class ServerCaller {
           .thenCompose(
               progress -> {
                 lastProblem = "the cluster is still working on it; see \"gtflow status\"";
+                if (progress.hasAdvanced() && !result.isDone()) {
+                  restartTimer();
+                }
                 return progress.isComplete() || result.isDone()
                     ? CompletableFuture.completedFuture(null)
                     : pollOperation(server, operation);
               });
+    }
+
+    private void restartTimer() {
+      timer.cancel();
+      timer = loop.schedule(timeout.toNanos(), this::reportTimeout);
     }
 
     private CompletableFuture<T> runAttempt(Function<Peer, CompletableFuture<T>> attempt) {
@@ -181,7 +192,7 @@ public final class ServerCaller {
               });
     }
 
-    private void reportTimeout(Duration timeout) {
+    private void reportTimeout() {
       result.completeExceptionally(
           new RequestException(
               RequestException.TIMEOUT,

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -44,7 +45,7 @@ class AdminClientTest {
           Permission.ANY,
           (peer, request) -> {
             receivers.add(messenger.getLocalPeer());
-            return CompletableFuture.completedFuture(new Operation.Progress(true));
+            return CompletableFuture.completedFuture(new Operation.Progress(true, false));
           });
     }
     AdminClient client = createClient(servers);
@@ -89,6 +90,42 @@ class AdminClientTest {
         .hasMessageContaining("timed out after 5 s: the cluster is still working");
   }
 
+  @Test
+  void anOperationOutlivesItsTimeoutWhileItAdvances() {
+    Peer server = new Peer("host", 7400);
+    SimulatedProcess process = startServer(server, List.of(server), false);
+    AtomicBoolean isAdvancing = new AtomicBoolean(true);
+    messengers
+        .get(0)
+        .serve(
+            FindJob.class,
+            Permission.ANY,
+            (peer, request) -> CompletableFuture.completedFuture(new FindJob.JobVersion(1, 1, 0)));
+    messengers
+        .get(0)
+        .serve(
+            UpgradeJob.class,
+            Permission.ANY,
+            (peer, request) -> {
+              CompletableFuture<Operation.Progress> progress = new CompletableFuture<>();
+              process
+                  .getMainLoop()
+                  .schedule(
+                      Duration.ofSeconds(1).toNanos(),
+                      () -> progress.complete(new Operation.Progress(false, isAdvancing.get())));
+              return progress;
+            });
+
+    CompletableFuture<Void> upgrade =
+        createClient(List.of(server)).upgradeJob("job", UpgradeOptions.DEFAULT);
+    simulator.runFor(Duration.ofMinutes(10));
+    assertThat(upgrade).isNotDone();
+    isAdvancing.set(false);
+
+    assertThatThrownBy(() -> simulator.await(upgrade, Duration.ofMinutes(4)))
+        .hasMessageContaining("timed out");
+  }
+
   private SimulatedProcess startServer(Peer address, List<Peer> servers, boolean isFlushComplete) {
     SimulatedProcess process = simulator.startNode(address, simulator.createDisk());
     Messenger messenger = new Messenger(process);
@@ -114,7 +151,7 @@ class AdminClientTest {
         FlushJob.class,
         Permission.ANY,
         (peer, request) ->
-            CompletableFuture.completedFuture(new Operation.Progress(isFlushComplete)));
+            CompletableFuture.completedFuture(new Operation.Progress(isFlushComplete, false)));
     return process;
   }
 

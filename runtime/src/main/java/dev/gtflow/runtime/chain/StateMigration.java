@@ -20,9 +20,13 @@ import dev.gtflow.runtime.state.InternalColumns;
 import dev.gtflow.runtime.state.KeyScan;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.StateAccessor;
+import dev.gtflow.runtime.state.ValueCheck;
+import dev.gtflow.runtime.state.ValueRefusal;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -69,8 +73,18 @@ public final class StateMigration {
     }
 
     /** Throws if the new codecs refuse an entry of the selected key. */
-    void checkEntries() {
-      from.scanner().accept(entry -> Objects.requireNonNull(converter.apply(entry)));
+    void checkEntries(String stateName) {
+      from.scanner()
+          .accept(
+              entry -> {
+                try {
+                  Objects.requireNonNull(converter.apply(entry));
+                } catch (OutOfMemoryError e) {
+                  throw e;
+                } catch (RuntimeException | Error e) {
+                  throw new ValueRefusal("a stored value of state \"" + stateName + "\"", e);
+                }
+              });
     }
   }
 
@@ -92,12 +106,18 @@ public final class StateMigration {
                       List.of(),
                       List.of("PREVIOUS_START_MILLIS", "RECORD_COUNT", "LATE_RUN_LENGTH")))));
 
+  private final ChainPlan oldChain;
+  private final ChainPlan newChain;
   private final KeyedStore source;
   private final KeyedStore target;
   private final MigrationRules rules;
   private final SharedEntryMigration sharedEntries;
 
   private final List<Copier> copiers = new ArrayList<>();
+
+  /** Those whose states have codecs of the job, by their new names. */
+  private final Map<String, Copier> checkedCopiers = new LinkedHashMap<>();
+
   private final List<Mapping> mappings = new ArrayList<>();
 
   private long convertedKeyCount;
@@ -109,6 +129,8 @@ public final class StateMigration {
       ChainPlan newChain,
       KeyedStore target,
       MigrationRules rules) {
+    this.oldChain = oldChain;
+    this.newChain = newChain;
     this.source = source;
     this.target = target;
     this.rules = rules;
@@ -148,16 +170,14 @@ public final class StateMigration {
    * Like {@link #convertState}, but shares large runs where that is possible. The conditions of
    * {@code StateLog.finishSharedImport} apply.
    */
-  public CompletableFuture<Void> convertSharedState() {
+  public CompletableFuture<Void> convertSharedState(long operationId) {
     source.getLog().finishReplay();
     InPlaceMigration inPlace = new InPlaceMigration(source, target, rules, mappings);
     if (!inPlace.isApplicable()) {
       return copyKeys(new KeyScan(source));
     }
-    KeyScan scan = new KeyScan(source);
-    return target
-        .getLog()
-        .runSteps(() -> tryCheckKey(scan))
+    return inPlace
+        .checkValues(operationId, listCheckTargets(oldChain, newChain, target, rules))
         .thenCompose(
             checked ->
                 inPlace
@@ -169,14 +189,19 @@ public final class StateMigration {
                     .orElseGet(() -> copyKeys(new KeyScan(source))));
   }
 
-  /** A constructor of the new code may refuse any value, and only now can the change be undone. */
-  private boolean tryCheckKey(KeyScan scan) {
-    if (!scan.trySelectNextKey()) {
-      scan.close();
-      return false;
-    }
-    copiers.forEach(Copier::checkEntries);
-    return true;
+  /**
+   * Returns the target for a check of the state that {@code newChain} gets, unless it needs none.
+   */
+  static List<ValueCheck.Target> listCheckTargets(
+      ChainPlan oldChain, ChainPlan newChain, KeyedStore target, MigrationRules rules) {
+    KeyedStore store = IsolatedStage.createStore(0);
+    Map<String, Copier> checked =
+        new StateMigration(oldChain, store, newChain, target, rules).checkedCopiers;
+    return checked.isEmpty()
+        ? List.of()
+        : List.of(
+            new ValueCheck.Target(
+                store, () -> checked.forEach((name, copier) -> copier.checkEntries(name))));
   }
 
   private CompletableFuture<Void> copyKeys(KeyScan scan) {
@@ -262,7 +287,12 @@ public final class StateMigration {
                   found ->
                       renameState(found, StateNames.ofState(newStage.orElseThrow(), found.name())));
       newState.ifPresent(
-          to -> addCopier(oldName, to.name(), createConverter(state, to, to.name())));
+          to -> {
+            Copier copier = addCopier(oldName, to.name(), createConverter(state, to, to.name()));
+            if (!state.schemas().isEmpty() && state.kind() != StateSpec.Kind.ROW) {
+              checkedCopiers.put(to.name(), copier);
+            }
+          });
       mappings.add(new Mapping(renameState(state, oldName), newState));
     }
     newStage.ifPresent(
@@ -287,11 +317,13 @@ public final class StateMigration {
     if (oldValue.isPresent()) {
       List<Schema> oldSchemas = new ArrayList<>(newSchemas);
       oldSchemas.set(valueIndex, oldValue.get());
-      copiers.add(
+      Copier copier =
           new Copier(
               source.getInternalColumns().createColumn(oldName, new RawCodec(oldValue.get())),
               to,
-              createEntryConverter(oldSchemas, newSchemas, newName, to.codecs())));
+              createEntryConverter(oldSchemas, newSchemas, newName, to.codecs()));
+      copiers.add(copier);
+      checkedCopiers.put(newName, copier);
       StateSpec.Kind kind = InternalColumns.getKind(newName);
       mappings.add(
           new Mapping(
@@ -336,8 +368,10 @@ public final class StateMigration {
     }
   }
 
-  private void addCopier(String oldName, String newName, UnaryOperator<List<Object>> converter) {
-    copiers.add(new Copier(source.getAccessor(oldName), target.getAccessor(newName), converter));
+  private Copier addCopier(String oldName, String newName, UnaryOperator<List<Object>> converter) {
+    Copier copier = new Copier(source.getAccessor(oldName), target.getAccessor(newName), converter);
+    copiers.add(copier);
+    return copier;
   }
 
   private UnaryOperator<List<Object>> createConverter(

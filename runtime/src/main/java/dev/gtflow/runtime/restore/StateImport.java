@@ -233,7 +233,10 @@ public final class StateImport {
                     "task %s has a backlog of %d records, which a migration cannot convert"
                         .formatted(source, waitingCount));
               }
-              return (mayShareRuns ? migration.convertSharedState() : migration.convertState())
+              return (mayShareRuns
+                      ? migration.convertSharedState(
+                          definition.reconfiguration().orElseThrow().operationId())
+                      : migration.convertState())
                   .thenRun(oldStore::close);
             });
   }

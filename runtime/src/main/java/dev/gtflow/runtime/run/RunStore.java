@@ -275,7 +275,24 @@ public final class RunStore {
 
   /** Iterates over all keys of {@code hashes}, with large sequential reads. */
   public EntryCursor openScan(HashRange hashes) {
-    return reader.openScan(hashes);
+    return reader.openScan(hashes, reader::getReferences);
+  }
+
+  /**
+   * Like {@link #openScan}, for only the flushes that no manifest can name yet. It never blocks.
+   */
+  public EntryCursor openFlushScan(HashRange hashes) {
+    // The copies keep their content when the flushes are stored or merged.
+    List<RunReference> flushes =
+        reader.getReferences().stream()
+            .filter(reference -> maintenance.isPendingFlush(reference.run()))
+            .map(
+                reference ->
+                    new RunReference(
+                        new Run(reference.run().getDescriptor(), reference.run().getContent()),
+                        reference.range()))
+            .toList();
+    return reader.openScan(hashes, () -> flushes);
   }
 
   /** Returns the size of the column's records in all runs, including those that are hidden. */

@@ -4,6 +4,7 @@ import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.internal.evolution.MigrationRules;
 import dev.gtflow.api.internal.evolution.SchemaResolver;
 import dev.gtflow.api.internal.graph.StateSpec;
+import dev.gtflow.runtime.run.read.EntryCursor;
 import dev.gtflow.runtime.state.Conversions.Change;
 import dev.gtflow.runtime.state.Conversions.Step;
 import java.util.ArrayList;
@@ -60,11 +61,7 @@ public final class InPlaceMigration {
    * entries changes or a conversion can fail. It may block.
    */
   public boolean isApplicable() {
-    boolean isLarge =
-        source.getKeyCount() > MAX_COPIED_KEY_COUNT
-            || parent.runs().getStatistics().runBytes()
-                > target.getLog().getRunSettings().sweepBytes();
-    if (!isLarge || !mappings.stream().allMatch(this::canConvertOnLoad)) {
+    if (!isLarge(source) || !mappings.stream().allMatch(this::canConvertOnLoad)) {
       return false;
     }
     source.getLog().flushKeys();
@@ -72,7 +69,20 @@ public final class InPlaceMigration {
   }
 
   /**
-   * Follows {@link #isApplicable}. Gives the new store all keys but the replicated ones. Returns
+   * Follows {@link #isApplicable}. Checks the values that the {@link BackgroundCheck} of the
+   * upgrade has not, since only now can the change be undone.
+   */
+  public CompletableFuture<Void> checkValues(long operationId, List<ValueCheck.Target> targets) {
+    EntryCursor cursor =
+        source.getLog().getReplay().isCheckedBy(operationId)
+            ? parent.runs().openFlushScan(sharing.getSharedHashes())
+            : parent.runs().openScan(sharing.getSharedHashes());
+    ValueCheck check = new ValueCheck(parent, targets);
+    return target.getLog().runSteps(() -> check.tryCheckEntries(cursor));
+  }
+
+  /**
+   * * Follows {@link #isApplicable}. Gives the new store all keys but the replicated ones. Returns
    * empty if that store already has runs with other columns or schemas.
    */
   public Optional<CompletableFuture<Void>> tryShareRuns() {
@@ -98,6 +108,12 @@ public final class InPlaceMigration {
             sharing,
             new StateReplay.Counts(source.getKeyCount(), totals, source.cache.listCountingKeys()),
             sharing::copyTimers));
+  }
+
+  static boolean isLarge(KeyedStore store) {
+    return store.getKeyCount() > MAX_COPIED_KEY_COUNT
+        || store.getLog().getRuns().getStatistics().runBytes()
+            > store.getLog().getRunSettings().sweepBytes();
   }
 
   private boolean canConvertOnLoad(Mapping mapping) {

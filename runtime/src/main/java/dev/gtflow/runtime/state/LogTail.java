@@ -103,6 +103,7 @@ final class LogTail {
                     each.columnNames(),
                     each.pinnedKeys(),
                     each.conversions(),
+                    each.checkedOperationId(),
                     each.manifest().compact()));
   }
 

@@ -50,6 +50,13 @@ final class RunImport {
       cursor.skipKey();
       return true;
     }
+    importEntry(key, cursor);
+    log.limitUnloggedState();
+    return true;
+  }
+
+  /** Applies the cursor's entry, whose key is {@code key}. */
+  void importEntry(Text key, EntryCursor cursor) {
     int id = cursor.getColumn();
     if (id == ColumnIds.HEAD) {
       int slot = findSlot(key);
@@ -60,8 +67,6 @@ final class RunImport {
           source.conversions().convertEntry(id, cursor.getSchema(), toText(cursor.getValue()));
       column.importEntry(findSlot(key), toText(cursor.getSubkey()), value);
     }
-    log.limitUnloggedState();
-    return true;
   }
 
   private int findSlot(Text key) {

@@ -67,6 +67,7 @@ public final class StateLog implements CheckpointParticipant {
   private final CacheWarmer warmer;
   private final FlushSchedule schedule;
   private final StateReplay replay;
+  private final BackgroundCheck check;
   private Pass pass = Pass.NONE;
 
   /** Whether a replay or an import has left state that only a new pass can describe. */
@@ -124,6 +125,7 @@ public final class StateLog implements CheckpointParticipant {
     warmer = new CacheWarmer(cache, memory);
     schedule = new FlushSchedule(store, context);
     replay = new StateReplay(store, columns, context);
+    check = new BackgroundCheck(store, context.loop());
     meter = new StateMeter(store.account, getRuns().getStatistics());
   }
 
@@ -139,6 +141,10 @@ public final class StateLog implements CheckpointParticipant {
     return meter;
   }
 
+  public BackgroundCheck getCheck() {
+    return check;
+  }
+
   /** Follows the recovery of the task's own log. */
   public void permitWrites() {
     mayWriteRuns = true;
@@ -149,8 +155,13 @@ public final class StateLog implements CheckpointParticipant {
     areMergesHeld = isHeld;
   }
 
+  boolean areMergesHeld() {
+    return areMergesHeld;
+  }
+
   void close() {
     evictor.close();
+    check.close();
     replay.close();
     schedule.cancelTimers();
     getRuns().close();
@@ -166,7 +177,9 @@ public final class StateLog implements CheckpointParticipant {
 
   @Override
   public boolean isSnapshotNeeded() {
-    return pass == Pass.NONE && (schedule.isDue() || hasUnloggedState) && !getRuns().isBacklogged();
+    return pass == Pass.NONE
+        && (schedule.isDue() || hasUnloggedState || check.needsFlush())
+        && !getRuns().isBacklogged();
   }
 
   @Override
@@ -217,6 +230,7 @@ public final class StateLog implements CheckpointParticipant {
     if (pass == Pass.STARTING) {
       flags |= STARTS_FLUSH;
       flushKeys();
+      check.recordFlush();
       pass = Pass.STORING;
       if (evictor.tryShrinkTable()) {
         warmer.startIfUseful();
@@ -483,7 +497,8 @@ public final class StateLog implements CheckpointParticipant {
   }
 
   private boolean isManifestDue() {
-    return getRuns().hasNewManifest()
+    return (getRuns().hasNewManifest() || (pass == Pass.NONE && check.hasUnloggedResult()))
+        && !check.hasUncheckedFlush()
         && (pass == Pass.STORING || (!hasUnloggedState && !areMergesHeld));
   }
 
@@ -515,6 +530,7 @@ public final class StateLog implements CheckpointParticipant {
         stored.ids().getNames(),
         cache.listCountingKeys(),
         stored.conversions().encode(),
+        check.takeCheckedOperationId(),
         manifest.bytes());
   }
 

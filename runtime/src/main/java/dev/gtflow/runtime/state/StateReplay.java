@@ -29,6 +29,7 @@ final class StateReplay {
 
   private LogTail tail;
   private long restoredBytes;
+  private long checkedOperationId = BackgroundCheck.NO_OPERATION;
   private IntPredicate isLocalHash = hash -> true;
 
   StateReplay(KeyedStore store, ColumnSet columns, RunContext context) {
@@ -114,6 +115,8 @@ final class StateReplay {
                     new ColumnIds(resolveColumns(present)),
                     Conversions.decode(present.conversions()))));
     restoredBytes += restored.sumChangeBytes();
+    checkedOperationId =
+        root.map(StateSection.Root::checkedOperationId).orElse(BackgroundCheck.NO_OPERATION);
     return () -> {
       boolean hasApplied = tryApplyOldestChanges(restored, /* isImport= */ false);
       if (!hasApplied) {
@@ -121,6 +124,11 @@ final class StateReplay {
       }
       return hasApplied;
     };
+  }
+
+  /** Returns whether the check of an upgrade has covered the restored manifest. */
+  boolean isCheckedBy(long operationId) {
+    return operationId != BackgroundCheck.NO_OPERATION && operationId == checkedOperationId;
   }
 
   /** Returns the size of the tails that were restored since the last call. */

@@ -15,7 +15,8 @@ import java.util.Optional;
  * The keyed state's part of one checkpoint. A section of a version below 4 is only its changes.
  *
  * <pre>
- * section = version, flags, key count, totals, (column names, pinned keys, conversions, manifest)?, changes
+ * section = version, flags, key count, totals, (column names, pinned keys, conversions,
+ *           checked operation, manifest)?, changes
  * </pre>
  *
  * @param totals the entry counts of lists and maps over all keys, by column name, unless 0
@@ -42,9 +43,14 @@ public record StateSection(
    * @param columnNames see {@link ColumnIds}
    * @param pinnedKeys the keys that hold a count of the whole task, which a restore loads at once
    * @param conversions see {@link Conversions}
+   * @param checkedOperationId the upgrade whose {@link BackgroundCheck} covers all runs, or 0
    */
   public record Root(
-      List<String> columnNames, List<byte[]> pinnedKeys, Bytes conversions, Bytes manifest) {}
+      List<String> columnNames,
+      List<byte[]> pinnedKeys,
+      Bytes conversions,
+      long checkedOperationId,
+      Bytes manifest) {}
 
   /** Returns empty for a section that holds only changes. */
   public static Optional<StateSection> decode(Bytes section) {
@@ -65,6 +71,7 @@ public record StateSection(
                     SectionWriter.NAMES_CODEC.read(decoder),
                     KEYS.read(decoder),
                     Bytes.wrap(Codecs.BYTES.read(decoder)),
+                    decoder.readLong(),
                     toBytes(Codecs.TEXT.read(decoder))))
             : Optional.empty();
     return Optional.of(
@@ -88,6 +95,7 @@ public record StateSection(
           SectionWriter.NAMES_CODEC.write(header, present.columnNames);
           KEYS.write(header, present.pinnedKeys);
           Codecs.TEXT.write(header, toText(present.conversions));
+          header.writeLong(present.checkedOperationId);
           header.writeUnsigned(present.manifest.length());
         });
     return List.of(

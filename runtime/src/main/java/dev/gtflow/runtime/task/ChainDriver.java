@@ -18,6 +18,7 @@ import dev.gtflow.runtime.guard.JobThread;
 import dev.gtflow.runtime.monitor.TaskMonitor;
 import dev.gtflow.runtime.spec.TaskPhase;
 import dev.gtflow.runtime.spec.TaskSpec;
+import dev.gtflow.runtime.state.BackgroundCheck;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.StateMeter;
 import dev.gtflow.runtime.task.InputSelector.Input;
@@ -231,6 +232,9 @@ public final class ChainDriver implements TaskComponent {
       // They may have set timers, or have held up other work.
       scheduleContinuation();
     }
+    if (store.getLog().getCheck().runStep()) {
+      scheduleContinuation();
+    }
     if (interruptions != null) {
       interruptions.storeIfDue();
     }
@@ -276,6 +280,10 @@ public final class ChainDriver implements TaskComponent {
     if (interruptions != null) {
       interruptions.storeIfDue();
     }
+  }
+
+  public BackgroundCheck getValueCheck() {
+    return store.getLog().getCheck();
   }
 
   /** See {@link StateLog#getInheritedIndexes}. */

@@ -52,6 +52,9 @@ public final class AdminService {
   private final ExpiringTable<AtomicInteger> unreachablePollCounts;
   private final ExpiringTable<CompletableFuture<?>> operations;
 
+  /** The operations that have advanced since their last poll. */
+  private final ExpiringTable<Boolean> advancingOperations;
+
   public AdminService(AdminContext context, TaskHost taskHost) {
     this.context = context;
     this.taskHost = taskHost;
@@ -60,6 +63,7 @@ public final class AdminService {
     uploads = new UploadTable(loop);
     unreachablePollCounts = new ExpiringTable<>(loop);
     operations = new ExpiringTable<>(loop);
+    advancingOperations = new ExpiringTable<>(loop);
   }
 
   public void start() {
@@ -95,7 +99,8 @@ public final class AdminService {
                     request.hasJar()
                         ? Optional.of(uploads.getJar(request.operationId()))
                         : Optional.empty(),
-                    isActive)
+                    isActive,
+                    () -> advancingOperations.getOrCreate(request.operationId(), () -> true))
                 .start());
     serveOperation(ChangeJob.class, Permission.ADMIN, new JobLifecycle(context)::changeJob);
     serveOperation(
@@ -150,7 +155,13 @@ public final class AdminService {
       long operationId, CompletableFuture<?> outcome) {
     CompletableFuture<Progress> progress = new CompletableFuture<>();
     Cancellable timer =
-        loop.schedule(POLL_TIMEOUT_NANOS, () -> progress.complete(new Progress(false)));
+        loop.schedule(
+            POLL_TIMEOUT_NANOS,
+            () -> {
+              boolean hasAdvanced = advancingOperations.findValue(operationId).isPresent();
+              advancingOperations.removeValue(operationId);
+              progress.complete(new Progress(false, hasAdvanced));
+            });
     outcome.whenCompleteAsync(
         (value, cause) -> {
           timer.cancel();
@@ -158,7 +169,7 @@ public final class AdminService {
           operations.removeValue(operationId);
           uploads.removeJar(operationId);
           if (cause == null) {
-            progress.complete(new Progress(true));
+            progress.complete(new Progress(true, false));
           } else {
             progress.completeExceptionally(cause);
           }

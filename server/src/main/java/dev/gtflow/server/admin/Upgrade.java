@@ -48,6 +48,7 @@ final class Upgrade {
   private final UpgradeOptions options;
   private final Optional<Bytes> uploadedJar;
   private final BooleanSupplier isActive;
+  private final Runnable progressListener;
   private final JobDefinition oldDefinition;
   private final Map<String, String> parameters;
   private final Map<String, Long> retentionMillis;
@@ -57,7 +58,9 @@ final class Upgrade {
       AdminContext context,
       UpgradeJob request,
       Optional<Bytes> uploadedJar,
-      BooleanSupplier isActive) {
+      BooleanSupplier isActive,
+      Runnable progressListener) {
+    this.progressListener = progressListener;
     this.context = context;
     this.request = request;
     this.uploadedJar = uploadedJar;
@@ -308,7 +311,7 @@ final class Upgrade {
     }
     requireUnchanged(job);
     if (isOldJar) {
-      return beginChange(job, code, oldDefinition.artifact());
+      return checkAndBeginChange(job, code, oldDefinition.artifact());
     }
     JobDefinition.Artifact artifact =
         new JobDefinition.Artifact(Deployment.createArtifactGroup(context, job).id(), jar.length());
@@ -317,7 +320,28 @@ final class Upgrade {
             staged ->
                 context
                     .storeJar(staged, artifact, jar, isActive)
-                    .thenCompose(stored -> beginChange(staged, code, artifact)));
+                    .thenCompose(stored -> checkAndBeginChange(staged, code, artifact)));
+  }
+
+  private CompletableFuture<JobInfo> checkAndBeginChange(
+      JobInfo job, CheckedCode code, JobDefinition.Artifact artifact) {
+    if (code.plan().migration().isEmpty()) {
+      return beginChange(job, code, artifact);
+    }
+    var version =
+        new ValueCheckPlugin.NewVersion(
+            artifact, parameters, code.plan().plan(), code.plan().migration().get().rules());
+    CompletableFuture<Void> check =
+        new ValueCheckPoller(
+                context.services(), job, request.operationId(), version, isActive, progressListener)
+            .awaitChecks();
+    return check
+        .exceptionallyCompose(
+            refusal ->
+                replaceStagedGroups(job, List.of())
+                    .handle((unstaged, conflict) -> true)
+                    .thenCompose(unused -> check))
+        .thenCompose(checked -> beginChange(job, code, artifact));
   }
 
   private CompletableFuture<JobInfo> beginChange(

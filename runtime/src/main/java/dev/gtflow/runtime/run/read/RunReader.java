@@ -9,6 +9,7 @@ import dev.gtflow.runtime.run.format.Position;
 import dev.gtflow.runtime.run.format.RecordKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** A store's reads. They block its loop, so the references cannot change during one. */
@@ -133,12 +134,12 @@ public final class RunReader {
     return new EntryCursor(this, start, end, from -> MergeCursor.openKey(references, from, source));
   }
 
-  public EntryCursor openScan(HashRange range) {
+  public EntryCursor openScan(HashRange range, Supplier<List<RunReference>> scanned) {
     return new EntryCursor(
         this,
         Address.createHashStart(range.start()),
         Position.KEY_END,
-        from -> MergeCursor.openScan(references, from, range.end(), fetcher, blockBytes));
+        from -> MergeCursor.openScan(scanned.get(), from, range.end(), fetcher, blockBytes));
   }
 
   /** Returns a number that changes with the references. */
