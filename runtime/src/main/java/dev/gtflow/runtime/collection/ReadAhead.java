@@ -26,14 +26,14 @@ final class ReadAhead {
   private int foundOffset;
 
   long getHeapBytes() {
-    return OVERHEAD_BYTES + items.length;
+    return (long) OVERHEAD_BYTES + items.length;
   }
 
   /** See {@link LargeCollection#prefetch}. */
   long prefetch(int depth) {
     return depth == 0 || end == 0
         ? end
-        : items[foundOffset] + items[Math.min(end - 1, foundOffset + 32)];
+        : (long) items[foundOffset] + items[Math.min(end - 1, foundOffset + 32)];
   }
 
   /** Returns a view that is valid until the next read. */
@@ -52,8 +52,9 @@ final class ReadAhead {
 
   /** Replaces the elements by several times as many from {@code subkey} on, up to a size. */
   void readElements(Text subkey, long lastIndex, StoredEntries stored, long maxBytes) {
-    int capacity =
-        (int) Math.max(MIN_BYTES, Math.min(maxBytes, (long) GROWTH_FACTOR * items.length));
+    // A read that a missing page has aborted is repeated with the same size.
+    long factor = end == 0 ? 1 : GROWTH_FACTOR;
+    int capacity = (int) Math.max(MIN_BYTES, Math.min(maxBytes, factor * items.length));
     items = capacity == items.length ? items : new byte[capacity];
     firstIndex = Subkeys.getPosition(subkey);
     endIndex = firstIndex;

@@ -111,10 +111,13 @@ final class CollectionColumn extends UpdatedColumn implements ConvertibleColumn 
   Text getFirstElement() {
     LargeCollection cell = getOrCreateCell(store.currentSlot);
     long previousBytes = cell.getHeapBytes();
-    Text element =
-        cell.findValueInOrder(createSubkey(cell.headIndex), stored, computeMaxReadAheadBytes());
-    finishRead(cell, previousBytes);
-    return Objects.requireNonNull(element, "the runs lack an element of a list");
+    try {
+      Text element =
+          cell.findValueInOrder(createSubkey(cell.headIndex), stored, computeMaxReadAheadBytes());
+      return Objects.requireNonNull(element, "the runs lack an element of a list");
+    } finally {
+      finishRead(cell, previousBytes);
+    }
   }
 
   void appendElement(Text element) {
