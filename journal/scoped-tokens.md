@@ -32,4 +32,4 @@ A test lists the handlers without a rule.
 
 ## What remains
 
-Refused requests are not logged. The random simulation does not use scoped tokens; scripted simulations cover isolation, expiry, a delayed creation and a restart. The cost of the key check at the peak load is not measured.
+Refused requests are not logged. The random simulation moves Java clients to a scoped token and tries revoked ones; only scripted simulations cover expiry and a delayed creation. The cost of the key check at the peak load is not measured.

@@ -202,6 +202,10 @@ check_mutation migration_omits_broadcast_rows StateMigration \
 check_mutation load_omits_conversion Conversions \
   'schemaNumber == steps.size()' 'true'
 
+options=(--faults SCOPED_TOKENS,ISOLATION,PARTITION)
+check_mutation isolated_node_accepts_tokens TokenService \
+  '> MAX_DISCONNECTION_NANOS' '< 0'
+
 options=(--faults RANGE_CHANGES)
 check_mutation range_sender_reroutes_from_last_acknowledgment LinkSender \
   'return state == State.FINAL;' 'return true;'

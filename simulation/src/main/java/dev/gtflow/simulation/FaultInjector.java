@@ -135,6 +135,7 @@ final class FaultInjector {
         simulator.schedule(schedule.drawDuration().toNanos() / 16, () -> trigger.complete(null));
         administrator.startAndAbortChange(trigger);
       }
+      case SCOPED_TOKENS -> workload.rotateTokens(schedule.drawDuration());
       case STATE_REWRITE -> administrator.rewriteStates();
       case SLOW_STAGES -> slowDownStages(schedule.drawDuration());
       case AUTO_PARTITIONS -> {

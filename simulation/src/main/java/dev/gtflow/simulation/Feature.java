@@ -14,6 +14,7 @@ enum Feature {
   DISK_READ_LATENCY,
   BACKUP_RESTORE,
   HUNDRED_RANGE_CHANGES,
+  REVOKED_TOKEN,
   KEY_LOAD("runtime.state.KeyCache#loadHead"),
   KEY_EVICTION("runtime.state.KeyEvictor#evictKeys"),
   RUN_COMPACTION("runtime.run.compaction.Compaction#finishRun"),

@@ -62,6 +62,10 @@ record RunPlan(
               random,
               List.of(Fault.CODE_CHANGE, Fault.REPARTITION, Fault.RANGE_CHANGES, Fault.BACKUP)));
     }
+    if (faults.contains(Fault.CLUSTER_RESTORE)) {
+      // Older copies of all servers rightly have older tokens.
+      faults.removeIf(Fault.SCOPED_TOKENS::equals);
+    }
     ClusterShape shape =
         ClusterShape.drawShape(random, drawMachineCount(random, faults))
             .withTopology(TOPOLOGIES.get(random.nextInt(TOPOLOGIES.size())));

@@ -9,6 +9,7 @@ import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.Principal;
 import dev.gtflow.protocol.net.ServerAddress;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.server.Node;
@@ -68,6 +69,8 @@ final class SimulatedCluster {
   SimulatedCluster(Simulator simulator, ClusterShape shape) {
     this(simulator, shape, ChannelTypesJob.createLoader(simulator, /* isTimed= */ false, () -> {}));
   }
+
+  private Optional<Principal> dataPrincipal = Optional.empty();
 
   SimulatedCluster(Simulator simulator, ClusterShape shape, ArtifactLoader artifactLoader) {
     this(simulator, shape, artifactLoader, "");
@@ -244,7 +247,18 @@ final class SimulatedCluster {
   }
 
   SimulatedProcess startClient(Permission permission) {
-    SimulatedProcess client = simulator.startClient(permission);
+    boolean isDataClient = permission == Permission.PRODUCE || permission == Permission.READ;
+    return startClient(
+        dataPrincipal.filter(unused -> isDataClient).orElse(Principal.of(permission)));
+  }
+
+  /** Gives later producers and readers a scoped token instead of the configured ones. */
+  void setDataPrincipal(Principal principal) {
+    dataPrincipal = Optional.of(principal);
+  }
+
+  SimulatedProcess startClient(Principal principal) {
+    SimulatedProcess client = simulator.startClient(principal);
     clients.add(client);
     return client;
   }

@@ -5,6 +5,9 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.admin.AdminClient;
+import dev.gtflow.protocol.auth.TokenScope;
+import dev.gtflow.protocol.auth.TokenScope.Access;
+import dev.gtflow.protocol.auth.TokenScope.Grant;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.simulator.Simulator;
@@ -50,6 +53,7 @@ final class Workload {
   private final List<ProducerInput> inputs = new ArrayList<>();
   private @Nullable RangeChanger rangeChanger;
   private @Nullable PartitionReaders partitionReaders;
+  private @Nullable TokenRotator tokenRotator;
   private @Nullable ReaderClient reader;
   private @Nullable HttpProducerClient httpProducer;
   private Duration recordCost = Duration.ZERO;
@@ -185,6 +189,39 @@ final class Workload {
       waitUntilClear(partitionReaders::findMissingRecords, OPERATION_TIMEOUT);
     }
     return rangeChanger.getChangeCount();
+  }
+
+  void rotateTokens(Duration lifetime) {
+    if (httpProducer == null) {
+      return;
+    }
+    if (tokenRotator == null) {
+      tokenRotator =
+          new TokenRotator(
+              simulator,
+              cluster,
+              createTokenScope(),
+              () -> {
+                producers.forEach(ProducerClient::replaceProcess);
+                replaceReader();
+              });
+    }
+    tokenRotator.createAndRevokeToken(lifetime.toNanos());
+  }
+
+  private TokenScope createTokenScope() {
+    return new TokenScope(
+        Stream.concat(
+                inputs.stream()
+                    .map(
+                        input ->
+                            new Grant(Access.PRODUCE, input.getJobName(), input.getSourceName())),
+                history.listSinks().stream()
+                    .map(sink -> new Grant(Access.READ, history.getJobName(), sink)))
+            .distinct()
+            .toList(),
+        "",
+        List.of());
   }
 
   void replaceReader() {
