@@ -27,6 +27,7 @@
     <module>examples/miswired</module>
     <module>examples/clickstream</module>
     <module>examples/invoicing</module>
+    <module>examples/statements</module>
     <module>template</module>
     <module>simulation</module>
     <module>bench</module>

@@ -88,6 +88,12 @@
     </dependency>
     <dependency>
       <groupId>dev.gtflow</groupId>
+      <artifactId>gtflow-example-statements</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.gtflow</groupId>
       <artifactId>gtflow-testkit</artifactId>
       <version>${project.version}</version>
       <scope>provided</scope>

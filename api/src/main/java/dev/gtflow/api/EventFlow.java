@@ -5,6 +5,7 @@ import dev.gtflow.api.internal.async.CallSpec;
 import dev.gtflow.api.internal.async.Tagged;
 import dev.gtflow.api.internal.eventtime.Event;
 import dev.gtflow.api.internal.eventtime.EventCodec;
+import dev.gtflow.api.internal.graph.ChannelType;
 import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.operator.AsyncFunction;
 import dev.gtflow.api.operator.AsyncOptions;
@@ -107,5 +108,19 @@ public sealed class EventFlow<T, O extends Unordered> permits KeyedEventFlow {
   /** Adds a sink, behind the stage {@code NAME-records}. */
   public void writeTo(String sinkName, Guarantee<? super O, ? super ExactlyOnce> guarantee) {
     toFlow(DeadLetterSinks.shortenName(sinkName) + "-records").writeTo(sinkName, guarantee);
+  }
+
+  /**
+   * Adds a sink that also stores the event times and marks, for {@link Pipeline#readSinkEvents}.
+   * Other readers get only the records. Marks hold for ranges of keys, so the flow must be ordered,
+   * as every result of an event-time operator is.
+   */
+  public void writeEventsTo(String sinkName, Key<?> key) {
+    ChannelType type =
+        Guarantee.orderedBy(key).exactlyOnce().toChannelType(events.getCodec().getSchema());
+    events
+        .createStage(sinkName, StageKind.SINK)
+        .addInput(events, type.withCompleteness(true))
+        .buildSink();
   }
 }

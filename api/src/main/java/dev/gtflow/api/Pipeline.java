@@ -7,9 +7,12 @@ import dev.gtflow.api.format.BinaryFormat;
 import dev.gtflow.api.format.BinaryRecord;
 import dev.gtflow.api.format.RecordFormat;
 import dev.gtflow.api.format.SourceFormat;
+import dev.gtflow.api.internal.eventtime.Event;
+import dev.gtflow.api.internal.eventtime.EventCodec;
 import dev.gtflow.api.internal.eventtime.Report;
 import dev.gtflow.api.internal.graph.Channel;
 import dev.gtflow.api.internal.graph.JobGraph;
+import dev.gtflow.api.internal.graph.SinkLink;
 import dev.gtflow.api.internal.graph.SourceKeyRule;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
@@ -162,6 +165,51 @@ public final class Pipeline {
         .setKey(key)
         .setKeyRule(SourceKeyRule.PRODUCER_SUPPLIED)
         .buildSource(codec);
+  }
+
+  /**
+   * Adds the source {@code JOB-SINK}, which reads the committed records of another job's sink once
+   * each, from the oldest stored one. Fields are matched by name, so {@code codec} may omit some.
+   * For an at-least-once sink, continue with {@link Flow#atLeastOnce}.
+   */
+  public <T> Flow<T, Unordered, ExactlyOnce> readSink(
+      String jobName, String sinkName, Codec<T> codec) {
+    return LinkedSources.addSource(this, new SinkLink(jobName, sinkName, false), codec);
+  }
+
+  /**
+   * Like {@link #readSink(String, String, Codec)}, and keeps each key's order. The sink must be
+   * ordered by {@code key}, which {@code keySelector} must return.
+   */
+  public <K, T> KeyedFlow<K, T, KeyOrdered, ExactlyOnce> readSink(
+      String jobName,
+      String sinkName,
+      Codec<T> codec,
+      Key<K> key,
+      Function<? super T, K> keySelector) {
+    return LinkedSources.addKeyedSource(
+            this, new SinkLink(jobName, sinkName, false), codec, key, keySelector)
+        .keyBy(key, keySelector);
+  }
+
+  /**
+   * Like {@link #readSink(String, String, Codec, Key, Function)}, with the event times and marks of
+   * a sink that {@link EventFlow#writeEventsTo} has added.
+   */
+  public <K, T> KeyedEventFlow<K, T, KeyOrdered> readSinkEvents(
+      String jobName,
+      String sinkName,
+      Codec<T> codec,
+      Key<K> key,
+      Function<? super T, K> keySelector) {
+    Flow<Event<T>, KeyOrdered, ExactlyOnce> events =
+        LinkedSources.addKeyedSource(
+            this,
+            new SinkLink(jobName, sinkName, true),
+            new EventCodec<>(codec),
+            key,
+            event -> keySelector.apply(event.value()));
+    return new EventFlow<>(events, codec).keyBy(key, keySelector);
   }
 
   void addStage(Stage stage, StageCode code, List<Channel> inboundChannels) {

@@ -52,6 +52,11 @@ final class StageBuilder {
     return this;
   }
 
+  StageBuilder addKeySelector(Function<?, ?> keySelector) {
+    keySelectors.add(keySelector);
+    return this;
+  }
+
   StageBuilder setWindows(WindowSpec spec) {
     windows = Optional.of(spec);
     return this;
@@ -70,8 +75,7 @@ final class StageBuilder {
               "stage \"%s\" has inputs keyed by %s and by %s; use the same Key for both"
                   .formatted(name, key.get().name(), flow.getKey().name())));
     }
-    keySelectors.add(flow.getKeySelector());
-    return setKey(flow.getKey()).addInput(flow, requiredType);
+    return setKey(flow.getKey()).addKeySelector(flow.getKeySelector()).addInput(flow, requiredType);
   }
 
   <T, O extends Unordered> Flow<T, O, ExactlyOnce> buildSource(Codec<T> codec) {

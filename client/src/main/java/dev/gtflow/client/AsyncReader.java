@@ -14,7 +14,6 @@ import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.read.EncodedChunk;
 import dev.gtflow.protocol.read.ReadRequest;
-import dev.gtflow.protocol.read.SinkChunk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +37,6 @@ import org.jspecify.annotations.Nullable;
  * only.
  */
 public final class AsyncReader {
-  private static final int POLL_MILLIS = 5_000;
 
   private final EventLoop loop;
   private final RouteWatcher routes;
@@ -56,7 +55,8 @@ public final class AsyncReader {
   /** Those that a reader that does not follow has read to an end that was not final. */
   private final Map<TaskId, HashRange> abandonedRanges = new HashMap<>();
 
-  private final FetchBudget budget = new FetchBudget();
+  final FetchBudget budget = new FetchBudget();
+  ReadHooks hooks = ReadHooks.NONE;
 
   /** The partitions whose first chunk the gate has refused. */
   private final Set<PartitionFetch> heldPartitions = new LinkedHashSet<>();
@@ -68,10 +68,10 @@ public final class AsyncReader {
   private ReadGate gate = ReadGate.OPEN;
   private ReaderOptions options;
   private ReadPositions positions;
-  private ReadHistory history;
+  ReadHistory history;
   private CompletableFuture<?> cursorLookup = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> offsetLookup = CompletableFuture.completedFuture(null);
-  private @Nullable SinkConversion conversion;
+  @Nullable SinkConversion conversion;
   private int generationIndex;
   private long scannedRevision;
   private boolean mayFirstRequestWait = true;
@@ -133,6 +133,17 @@ public final class AsyncReader {
 
   /** Returns a fetched batch and moves the cursor past it, or throws the reader's failure. */
   public Optional<SinkBatch> pollBatch() {
+    return pollChunk(
+        (partition, chunk) ->
+            requireNonNull(conversion)
+                .createBatch(partition.task, chunk.decode())
+                .withInitialPartition(partition.initialPartition)
+                .removeRecords(partition.foreignRecords)
+                .withLegacyEndOffset(history.findLegacyEndOffset(partition.task)));
+  }
+
+  /** Calls {@code converter} while the cursor is just after the chunk. */
+  <T> Optional<T> pollChunk(BiFunction<PartitionFetch, EncodedChunk, T> converter) {
     if (failure != null) {
       throw failure;
     }
@@ -140,15 +151,9 @@ public final class AsyncReader {
     if (partition == null) {
       return Optional.empty();
     }
-    BitSet foreignRecords = partition.foreignRecords;
-    SinkChunk chunk = takeChunk(partition).decode();
+    T result = converter.apply(partition, takeChunk(partition));
     continuePartition(partition);
-    return Optional.of(
-        requireNonNull(conversion)
-            .createBatch(partition.task, chunk)
-            .withInitialPartition(partition.initialPartition)
-            .removeRecords(foreignRecords)
-            .withLegacyEndOffset(history.findLegacyEndOffset(partition.task)));
+    return Optional.of(result);
   }
 
   private EncodedChunk takeChunk(PartitionFetch partition) {
@@ -430,7 +435,10 @@ public final class AsyncReader {
         budget.startTurns(this::fetchRecords);
         return;
       }
-      partition.foreignRecords = partition.keys.findForeignRecords(partition.range, chunk);
+      partition.foreignRecords =
+          hooks.takesWholeChunks()
+              ? new BitSet()
+              : partition.keys.findForeignRecords(partition.range, chunk);
       if (partition.foreignRecords.cardinality() < chunk.recordCount()) {
         readyPartitions.add(partition);
         return;
@@ -439,6 +447,9 @@ public final class AsyncReader {
     }
     budget.endTurn(partition);
     long offset = Math.max(0, getOffset(partition));
+    if (offset >= partition.committedOffset) {
+      hooks.onEndReached(partition);
+    }
     if (offset >= partition.endOffset || routes.isDeleted(partition.task)) {
       finishPartition(partition);
     } else if (offset < partition.committedOffset) {
@@ -497,25 +508,19 @@ public final class AsyncReader {
   }
 
   private void fetchRecords(PartitionFetch partition) {
-    boolean isFollowing = isFollowingGeneration();
-    int partitionCount = routes.countTasks(partition.task.groupId());
-    boolean mayWait =
-        isFollowing
-            && getOffset(partition) != ReadRequest.EARLIEST
-            && (mayFirstRequestWait || partition.hasResponded);
-    Optional<Integer> historyId = history.findHistoryId(partition.task, getOffset(partition));
+    ReadRequest probe =
+        ReadRequest.createProbe(
+            partition.task,
+            sinkName,
+            getOffset(partition),
+            history.findHistoryId(partition.task, getOffset(partition)));
     ReadRequest request =
-        isPassed(partition)
-            ? ReadRequest.createProbe(partition.task, sinkName, getOffset(partition), historyId)
-            : new ReadRequest(
-                partition.task,
-                sinkName,
-                getOffset(partition),
-                historyId,
-                budget.computeMaxBytes(partition, partitionCount),
-                !budget.mayFetchBlocks(partition, partitionCount),
-                mayWait ? POLL_MILLIS : 0,
-                !isFollowing && partition.endOffset == PartitionFetch.UNKNOWN_END);
+        hooks.adaptRequest(
+            partition,
+            isPassed(partition)
+                ? probe
+                : partition.createRequest(
+                    probe, budget, routes, isFollowingGeneration(), mayFirstRequestWait));
     CompletableFuture<ReadRequest.Response> call =
         TaskCall.start(
             routes, partition.task, request, ReadRequest.Response.class, request.waitMillis());
@@ -556,10 +561,8 @@ public final class AsyncReader {
   }
 
   private void checkPassedPartition(PartitionFetch partition, ReadRequest.Response response) {
-    if (!response.isFinal()
-        || response.endOffset() > positions.offsets.getOrDefault(partition.task, Long.MAX_VALUE)) {
-      throw ReadHistory.createLostGenerationError();
-    }
+    ReadHistory.requireEnded(
+        response, positions.offsets.getOrDefault(partition.task, Long.MAX_VALUE));
     partition.isFinal = true;
     finishPartition(partition);
     wakeWaiter();
@@ -570,6 +573,7 @@ public final class AsyncReader {
   }
 
   private void wakeWaiter() {
+    hooks.onProgress();
     if (waiter != null && isReadable()) {
       waiter.complete(null);
     }

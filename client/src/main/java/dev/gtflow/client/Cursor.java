@@ -2,6 +2,7 @@ package dev.gtflow.client;
 
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.read.HistoryRun;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.wire.Bytes;
@@ -167,6 +168,34 @@ public record Cursor(
         sinkName,
         newOffsets,
         historyIds,
+        startGroupId,
+        rangeGroupId,
+        firstGroupId,
+        ranges);
+  }
+
+  /** Returns the first offset of a partition of its reader that this cursor has not passed. */
+  public long findNextOffset(TaskId task, HashRange range) {
+    if (task.jobId() != jobId) {
+      return 0;
+    }
+    return new Frontier(ranges.frontier()).hasPassed(task, range)
+        ? Long.MAX_VALUE
+        : Math.max(0, offsets.getOrDefault(task, 0L));
+  }
+
+  /** Returns this cursor at another offset of a partition that it has begun. */
+  Cursor withPosition(TaskId task, long offset, int historyId) {
+    Map<TaskId, Long> newOffsets = new TreeMap<>(offsets);
+    newOffsets.put(task, offset);
+    Map<TaskId, Integer> newIds = new TreeMap<>(historyIds);
+    newIds.put(task, historyId);
+    return new Cursor(
+        clusterId,
+        jobId,
+        sinkName,
+        newOffsets,
+        newIds,
         startGroupId,
         rangeGroupId,
         firstGroupId,

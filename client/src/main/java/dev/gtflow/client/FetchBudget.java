@@ -15,10 +15,15 @@ final class FetchBudget {
 
   private final Set<PartitionFetch> bulkPartitions = new HashSet<>();
   private final Deque<PartitionFetch> laggingPartitions = new ArrayDeque<>();
+  private int prefetchBytes = PREFETCH_BYTES;
   private boolean isBulkAllowed;
 
   void allowBulkFetches() {
     isBulkAllowed = true;
+  }
+
+  void setPrefetchBytes(int byteCount) {
+    prefetchBytes = byteCount;
   }
 
   /** Returns whether a partition lags while only small responses are allowed. */
@@ -65,6 +70,6 @@ final class FetchBudget {
             ? Math.min(partitionCount, MAX_BULK_FETCH_COUNT)
             : partitionCount;
     return Math.min(
-        partition.fetchBytes, (isBulkAllowed ? PREFETCH_BYTES : SMALL_PREFETCH_BYTES) / shareCount);
+        partition.fetchBytes, (isBulkAllowed ? prefetchBytes : SMALL_PREFETCH_BYTES) / shareCount);
   }
 }

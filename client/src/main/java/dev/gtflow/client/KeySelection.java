@@ -104,7 +104,7 @@ record KeySelection(RangeTable<Boolean> selectedHashes, RangeTable<Integer> star
   }
 
   /** Saved cursors depend on this function, so it must never change. */
-  private static int spreadOffset(HashRange range, long offset) {
+  static int spreadOffset(HashRange range, long offset) {
     long fraction = Integer.toUnsignedLong((int) offset * SPREAD_MULTIPLIER);
     return (int) (range.start() + ((fraction * (range.end() - range.start())) >>> Integer.SIZE));
   }

@@ -8,6 +8,7 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.read.EncodedChunk;
 import dev.gtflow.protocol.read.ReadRequest;
+import dev.gtflow.protocol.read.RecordAttributes;
 import dev.gtflow.protocol.route.JobRoutes;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -22,6 +23,7 @@ final class PartitionFetch {
   /** Each response doubles it, so a reader of one page does not fetch much more than that. */
   private static final int INITIAL_FETCH_BYTES = 256 << 10;
 
+  private static final int POLL_MILLIS = 5_000;
   private static final long POLL_PERIOD_NANOS_PER_NODE = 250_000;
   private static final long MAX_POLL_PERIOD_NANOS = MILLISECONDS.toNanos(150);
 
@@ -36,6 +38,9 @@ final class PartitionFetch {
 
   /** The records of the first chunk that belong to other readers. */
   BitSet foreignRecords = new BitSet();
+
+  /** The sink's mark at {@link #committedOffset}. */
+  long markMillis = RecordAttributes.NO_MARK;
 
   long committedOffset;
   boolean hasResponded;
@@ -65,6 +70,29 @@ final class PartitionFetch {
     return Math.floorMod(phaseNanos - nowNanos, periodNanos);
   }
 
+  /** Returns a request for the records at the position of {@code probe}. */
+  ReadRequest createRequest(
+      ReadRequest probe,
+      FetchBudget budget,
+      RouteWatcher routes,
+      boolean isFollowing,
+      boolean mayFirstRequestWait) {
+    int partitionCount = routes.countTasks(task.groupId());
+    boolean mayWait =
+        isFollowing
+            && probe.offset() != ReadRequest.EARLIEST
+            && (mayFirstRequestWait || hasResponded);
+    return new ReadRequest(
+        task,
+        probe.sinkName(),
+        probe.offset(),
+        probe.historyId(),
+        budget.computeMaxBytes(this, partitionCount),
+        !budget.mayFetchBlocks(this, partitionCount),
+        mayWait ? POLL_MILLIS : 0,
+        !isFollowing && endOffset == UNKNOWN_END);
+  }
+
   /** Takes a response, and resolves an offset at {@link ReadRequest#EARLIEST} if it can. */
   void addResponse(
       ReadRequest request,
@@ -73,6 +101,7 @@ final class PartitionFetch {
       int maxFetchBytes) {
     hasResponded = true;
     committedOffset = response.endOffset();
+    markMillis = response.markMillis();
     isFinal = response.isFinal();
     if (request.confirmsEnd() || isFinal) {
       endOffset = response.endOffset();

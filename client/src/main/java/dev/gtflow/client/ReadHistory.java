@@ -1,5 +1,7 @@
 package dev.gtflow.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.cluster.TaskId;
@@ -39,6 +41,12 @@ final class ReadHistory {
         .filter(ids -> offset > 0)
         .map(ids -> ids.floorEntry(offset - 1))
         .map(Map.Entry::getValue);
+  }
+
+  /** Returns the ids of the fetched records from {@code offset} on, by first offset. */
+  NavigableMap<Long, Integer> copyRuns(TaskId task, long offset) {
+    NavigableMap<Long, Integer> ids = requireNonNull(historyIdsByFirstOffset.get(task));
+    return new TreeMap<>(ids.tailMap(requireNonNull(ids.floorKey(offset))));
   }
 
   /** Returns the offset before which the fetched records are from release 0.1.0 or earlier. */
@@ -88,6 +96,13 @@ final class ReadHistory {
       throw createLostGenerationError();
     }
     response.history().forEach(run -> addRun(task, run));
+  }
+
+  /** Throws unless a partition that a cursor has passed ends by {@code offset}. */
+  static void requireEnded(ReadRequest.Response response, long offset) {
+    if (!response.isFinal() || response.endOffset() > offset) {
+      throw createLostGenerationError();
+    }
   }
 
   void retainTasks(Set<TaskId> tasks) {

@@ -105,23 +105,7 @@ public record SinkBatch(
    */
   public <T> List<T> decode(Codec<T> codec) {
     if (!codec.getSchema().equals(schema)) {
-      SchemaResolver resolver = new SchemaResolver(MigrationRules.NONE);
-      ValueConverter converter =
-          resolver.resolveRecordForm(
-              "the codec reads "
-                  + codec.getSchema().describeStructure()
-                  + ", but the sink has "
-                  + schema.describeStructure(),
-              history.translateNames(schema, codec.getSchema()),
-              codec.getSchema());
-      return new SinkBatch(
-              groupId,
-              partition,
-              firstOffset,
-              recordCount,
-              SinkConversion.convertRecords(converter, records),
-              codec.getSchema())
-          .decode(codec);
+      return convertTo(codec.getSchema()).decode(codec);
     }
     Codec<T> recordCodec = Codecs.normalize(codec);
     int fieldFormCount = recordCodec.equals(codec) ? 0 : countFieldFormRecords();
@@ -132,6 +116,30 @@ public record SinkBatch(
               .decode(cursor.getArray(), cursor.getOffset(), cursor.getLength()));
     }
     return values;
+  }
+
+  /** Returns these records in another version of the sink's type, as {@link #decode} reads them. */
+  public SinkBatch convertTo(Schema readerSchema) {
+    Schema translated = history.translateNames(schema, readerSchema);
+    SchemaResolver resolver = new SchemaResolver(MigrationRules.NONE);
+    if (resolver.keepsEncoding(translated, readerSchema)) {
+      return new SinkBatch(groupId, partition, firstOffset, recordCount, records, readerSchema);
+    }
+    ValueConverter converter =
+        resolver.resolveRecordForm(
+            "the codec reads "
+                + readerSchema.describeStructure()
+                + ", but the sink has "
+                + schema.describeStructure(),
+            translated,
+            readerSchema);
+    return new SinkBatch(
+        groupId,
+        partition,
+        firstOffset,
+        recordCount,
+        SinkConversion.convertRecords(converter, records),
+        readerSchema);
   }
 
   /** Writes each record as one JSON value. */

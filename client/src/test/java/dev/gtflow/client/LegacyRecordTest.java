@@ -70,7 +70,9 @@ class LegacyRecordTest {
             List.of(),
             3,
             List.of(new HistoryRun(0, HistoryRun.INITIAL_HISTORY_ID), new HistoryRun(2, 7)),
-            false));
+            false,
+            0,
+            Long.MIN_VALUE));
     SinkBatch batch =
         new SinkBatch(0, 0, 0, 3, records.toBytes(), CUSTOM_CODEC.getSchema())
             .withLegacyEndOffset(history.findLegacyEndOffset(TASK));

@@ -50,6 +50,8 @@ import dev.gtflow.server.relay.RelayPlugin;
 import dev.gtflow.server.status.SelfCheck;
 import dev.gtflow.server.status.StatusCollector;
 import dev.gtflow.server.status.StatusService;
+import dev.gtflow.server.upstream.ConsumerHolds;
+import dev.gtflow.server.upstream.SinkSourcePlugin;
 import dev.gtflow.storage.node.Storage;
 import java.util.List;
 import java.util.Map;
@@ -161,7 +163,12 @@ public final class Node {
                 new SourcePlugin(services, settings.source()),
                 new SourceSamplePlugin(services),
                 new ValueCheckPlugin(services, artifacts, builder),
-                new SinkPlugin(services, settings.sink(), control.getJobCatalog()),
+                new SinkPlugin(
+                    services,
+                    settings.sink(),
+                    control.getJobCatalog(),
+                    new ConsumerHolds(services)),
+                new SinkSourcePlugin(services, connection),
                 new BookmarkPlugin(messenger, environment.getMemoryBudget()),
                 new EntryNodePlugin(services),
                 new RelayPlugin(
@@ -193,7 +200,7 @@ public final class Node {
         new StatusService(
             services, control, storage, statuses, identity::listKnownServers, authenticator);
     adminContext = new AdminContext(services, control, artifacts, builder, statuses);
-    adminService = new AdminService(adminContext, taskHost);
+    adminService = new AdminService(adminContext, taskHost, authenticator);
     scalingService = new ScalingService(adminContext, settings.scaling());
     cluster.addListener(this::removeMetricsOfDeletedJobs);
     cluster.addListener(

@@ -1,5 +1,7 @@
 package dev.gtflow.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.ChangeJob;
@@ -10,9 +12,11 @@ import dev.gtflow.protocol.cluster.NodeCatalog;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -64,16 +68,23 @@ final class Administrator {
   }
 
   void deployJob() {
-    startCommand("deploy", () -> requestDeployment(job.getJobName()));
+    startCommand("deploy", () -> applyInOrder(each -> requestDeployment(each, each.getJobName())));
   }
 
   void restoreJob(Backups.Backup backup) {
     startCommand(
-        "the restore of " + backup.id(),
+        "the restore of "
+            + backup.locationsByJob().values().stream().map(Backups.Location::id).toList(),
         () ->
-            cluster
-                .startBackupClient(backup.repository())
-                .restoreJob(Optional.of(backup.id()), job.getJobName(), /* isStopped= */ false));
+            applyInOrder(
+                each -> {
+                  Backups.Location location =
+                      requireNonNull(backup.locationsByJob().get(each.getJobName()));
+                  return cluster
+                      .startBackupClient(location.repository())
+                      .restoreJob(
+                          Optional.of(location.id()), each.getJobName(), /* isStopped= */ false);
+                }));
   }
 
   void flushJob(Duration timeout, Runnable onFlushed) {
@@ -84,36 +95,45 @@ final class Administrator {
     startCommand(
         "deploy and delete",
         () ->
-            requestDeployment(TEMPORARY_JOB)
+            requestDeployment(job, TEMPORARY_JOB)
                 .thenCompose(unused -> admin.changeJob(TEMPORARY_JOB, ChangeJob.Action.DELETE)));
   }
 
   void stopAndResumeJob() {
+    String jobName = drawJob().getJobName();
     startCommand(
         "stop and resume",
         () ->
             admin
-                .changeJob(job.getJobName(), ChangeJob.Action.STOP)
-                .thenCompose(unused -> admin.changeJob(job.getJobName(), ChangeJob.Action.RESUME)));
+                .changeJob(jobName, ChangeJob.Action.STOP)
+                .thenCompose(unused -> admin.changeJob(jobName, ChangeJob.Action.RESUME)));
   }
 
   /** Faults may keep the channels from draining, and the cluster then refuses the upgrade. */
   void upgradeJob(boolean changesCode) {
+    JobSpec target = drawJob();
     startCommand(
         "upgrade",
-        () -> tolerateAbandonment(() -> requestUpgrade(changesCode), AdminErrors.JOB_REJECTED));
+        () ->
+            tolerateAbandonment(
+                () -> requestUpgrade(target, changesCode), AdminErrors.JOB_REJECTED));
   }
 
   /** Faults may make the cluster abandon the change, which must leave the job as it was. */
   void repartitionJob() {
+    JobSpec target = drawJob();
     startCommand(
         "repartition",
-        () -> tolerateAbandonment(this::requestRepartitioning, AdminErrors.REPARTITION_FAILED));
+        () ->
+            tolerateAbandonment(
+                () -> requestRepartitioning(target), AdminErrors.REPARTITION_FAILED));
   }
 
   /** The job stays automatic until the next repartitioning. */
   void enableAutomaticPartitions() {
-    startCommand("automatic partitions", () -> admin.enableAutomaticPartitions(job.getJobName()));
+    startCommand(
+        "automatic partitions",
+        () -> applyInOrder(each -> admin.enableAutomaticPartitions(each.getJobName())));
   }
 
   void rewriteStates() {
@@ -137,18 +157,20 @@ final class Administrator {
    * Starts a change, and aborts it at {@code trigger}. The change may fail only for that reason.
    */
   void startAndAbortChange(CompletableFuture<Void> trigger) {
+    JobSpec target = drawJob();
     startCommand(
         "an aborted change",
         () -> {
           CompletableFuture<Void> change =
               random.nextBoolean()
                   ? tolerateAbandonment(
-                      () -> requestUpgrade(/* changesCode= */ true), AdminErrors.JOB_REJECTED)
+                      () -> requestUpgrade(target, /* changesCode= */ true),
+                      AdminErrors.JOB_REJECTED)
                   : tolerateAbandonment(
-                      this::requestRepartitioning, AdminErrors.REPARTITION_FAILED);
+                      () -> requestRepartitioning(target), AdminErrors.REPARTITION_FAILED);
           CompletableFuture<Void> abort =
               trigger.thenCompose(
-                  unused -> admin.changeJob(job.getJobName(), ChangeJob.Action.ABORT));
+                  unused -> admin.changeJob(target.getJobName(), ChangeJob.Action.ABORT));
           // An abort is refused before the change begins and after it ends, which must then
           // succeed.
           return abort
@@ -191,29 +213,45 @@ final class Administrator {
                         server.getId(), ChangeNode.Action.REMOVE, NODE_CHANGE_TIMEOUT)));
   }
 
-  private CompletableFuture<Void> requestDeployment(String jobName) {
+  private JobSpec drawJob() {
+    List<JobSpec> jobs = job.listJobs();
+    return jobs.size() == 1 ? job : jobs.get(random.nextInt(jobs.size()));
+  }
+
+  private CompletableFuture<?> applyInOrder(Function<JobSpec, CompletableFuture<?>> request) {
+    CompletableFuture<?> result = CompletableFuture.completedFuture(null);
+    for (JobSpec each : job.listJobs()) {
+      result = result.thenCompose(unused -> request.apply(each));
+    }
+    return result;
+  }
+
+  private CompletableFuture<Void> requestDeployment(JobSpec target, String jobName) {
     return admin.deployJob(
         jobName,
         ChannelTypesJob.createJar(0),
-        job.drawDeployOptions(cluster.getShape(), random).withLatencyMillis(drawLatencyMillis()));
+        target
+            .drawDeployOptions(cluster.getShape(), random)
+            .withLatencyMillis(drawLatencyMillis()));
   }
 
-  private CompletableFuture<Void> requestUpgrade(boolean changesCode) {
+  private CompletableFuture<Void> requestUpgrade(JobSpec target, boolean changesCode) {
     Bytes jar = ChannelTypesJob.createJar(changesCode ? ++codeVersion : codeVersion);
-    UpgradeOptions drawn = changesCode ? job.drawUpgradeOptions(random) : UpgradeOptions.DEFAULT;
+    UpgradeOptions drawn = changesCode ? target.drawUpgradeOptions(random) : UpgradeOptions.DEFAULT;
     return KeyStatements.upgradeWithUnchangedKeys(
         random.nextInt(3) == 0 ? drawn.withLatencyMillis(drawLatencyMillis()) : drawn,
-        options -> admin.upgradeJob(job.getJobName(), jar, options));
+        options -> admin.upgradeJob(target.getJobName(), jar, options));
   }
 
   private long drawLatencyMillis() {
     return random.nextInt(3) == 0 ? 1L << random.nextInt(10) : Latencies.NONE;
   }
 
-  private CompletableFuture<Void> requestRepartitioning() {
+  private CompletableFuture<Void> requestRepartitioning(JobSpec target) {
     Map<String, Integer> stageCounts =
-        random.nextBoolean() ? Map.of() : job.drawStageCounts(random);
-    return admin.repartitionJob(job.getJobName(), Optional.of(random.nextInt(1, 5)), stageCounts);
+        random.nextBoolean() ? Map.of() : target.drawStageCounts(random);
+    return admin.repartitionJob(
+        target.getJobName(), Optional.of(random.nextInt(1, 5)), stageCounts);
   }
 
   private CompletableFuture<Void> tolerateAbandonment(

@@ -65,6 +65,10 @@ enum Feature {
   ASYNC_CALL("runtime.chain.AsyncCalls#tryEmitResult"),
   ASYNC_RETRY("runtime.chain.CallAttempts#computeBackoffNanos"),
   ASYNC_RESTORE("api.internal.async.AsyncOperator#reloadCalls"),
+  CHAINED_KEY_SELECTOR("server.upstream.RecordSelector#computeKeyHash"),
+  CHAINED_PARTIAL_CHUNK("client.FetchedChunk#createCursorAfter"),
+  CHAINED_IMPORT("server.upstream.SourcePositions#importPosition"),
+  CHAINED_HOLD("server.upstream.ConsumerProgress#findNextOffset"),
   BROADCAST_TABLE("runtime.chain.MarkTracker#storeRow");
 
   /** Features that some run of a large batch must reach together. */
@@ -88,6 +92,8 @@ enum Feature {
           Set.of(PARENT_IMPORT, BACKUP_RESTORE, STATE_MIGRATION),
           Set.of(PARENT_IMPORT, BROADCAST_TABLE, REROUTED_RECORDS),
           Set.of(PARENT_IMPORT, IDLE_TIMER, DEAD_LETTER),
+          Set.of(CHAINED_IMPORT, CHAINED_PARTIAL_CHUNK, PARENT_IMPORT, STATE_MIGRATION),
+          Set.of(CHAINED_IMPORT, BACKUP_RESTORE),
           Set.of(BROADCAST_TABLE, STATE_MIGRATION));
 
   /** A method of any signature. */

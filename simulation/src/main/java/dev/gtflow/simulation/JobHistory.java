@@ -24,6 +24,11 @@ interface JobHistory {
 
   String getJobName();
 
+  /** Returns the job to which the producers send. */
+  default String getInputJobName() {
+    return getJobName();
+  }
+
   List<String> listSinks();
 
   default void recordSend(String line) {}

@@ -7,5 +7,7 @@ enum JobKind {
   /** A random graph with every kind of state, compared with a model of each key. */
   GENERATED,
   /** A random graph of event-time operators, compared with a batch computation. */
-  EVENT_TIME
+  EVENT_TIME,
+  /** A job that reads the sinks of another, whose input the producers send. */
+  CHAINED
 }

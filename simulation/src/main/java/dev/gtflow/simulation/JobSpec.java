@@ -15,6 +15,11 @@ interface JobSpec {
 
   String getJobName();
 
+  /** Returns the jobs whose sinks this one reads, and then this one. They share its loader. */
+  default List<JobSpec> listJobs() {
+    return List.of(this);
+  }
+
   /** The job calls {@code onRecord} in stages that {@link Fault#SLOW_STAGES} slows down. */
   ArtifactLoader createLoader(Simulator simulator, Runnable onRecord);
 

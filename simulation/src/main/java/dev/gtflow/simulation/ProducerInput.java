@@ -42,7 +42,7 @@ final class ProducerInput {
   }
 
   String getJobName() {
-    return history.getJobName();
+    return history.getInputJobName();
   }
 
   String getSourceName() {

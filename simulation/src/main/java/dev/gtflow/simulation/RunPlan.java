@@ -89,12 +89,16 @@ record RunPlan(
       case CHANNEL_TYPES -> new ChannelTypesSpec(isTimed(faults));
       case GENERATED -> new GeneratedJobSpec(random.nextLong(), keys);
       case EVENT_TIME -> new EventTimeJobSpec(random.nextLong(), keys);
+      case CHAINED -> new ChainedJobSpec(/* isUpstream= */ false, hasRetention());
     };
   }
 
   /** Returns whether a sink deletes records during the run. */
   boolean hasRetention() {
-    return jobKind == JobKind.CHANNEL_TYPES && isTimed(faults);
+    // A consumer's backup needs the records after it, which its hold does not keep.
+    return jobKind == JobKind.CHAINED
+        ? !faults.contains(Fault.BACKUP)
+        : jobKind == JobKind.CHANNEL_TYPES && isTimed(faults);
   }
 
   private static int drawMachineCount(RandomGenerator random, List<Fault> faults) {

@@ -51,7 +51,7 @@ final class Workload {
   private final MetadataAgreement agreement = new MetadataAgreement();
   private final List<ProducerClient> producers = new ArrayList<>();
   private final List<ProducerInput> inputs = new ArrayList<>();
-  private @Nullable RangeChanger rangeChanger;
+  private final List<RangeChanger> rangeChangers = new ArrayList<>();
   private @Nullable PartitionReaders partitionReaders;
   private @Nullable TokenRotator tokenRotator;
   private @Nullable ReaderClient reader;
@@ -93,7 +93,7 @@ final class Workload {
       simulator.runFor(CHECK_INTERVAL);
     }
     cluster.recordClusterId();
-    backups = new Backups(cluster, job.getJobName(), inputs);
+    backups = new Backups(cluster, job.listJobs(), inputs);
     if (backup.isPresent()) {
       administrator.restoreJob(backup.get());
       backup
@@ -154,11 +154,13 @@ final class Workload {
     if (reader == null) {
       return;
     }
-    if (rangeChanger == null) {
-      rangeChanger = new RangeChanger(simulator, cluster, job.getJobName());
-      rangeChanger.findJob().ifPresent(this::startRangeClients);
+    if (rangeChangers.isEmpty()) {
+      job.listJobs()
+          .forEach(
+              each -> rangeChangers.add(new RangeChanger(simulator, cluster, each.getJobName())));
+      rangeChangers.get(rangeChangers.size() - 1).findJob().ifPresent(this::startRangeClients);
     }
-    rangeChanger.changeRangesFor(duration);
+    rangeChangers.forEach(changer -> changer.changeRangesFor(duration));
   }
 
   private void startRangeClients(JobInfo deployed) {
@@ -174,21 +176,16 @@ final class Workload {
   }
 
   private void stopRangeChanges() {
-    if (rangeChanger != null) {
-      rangeChanger.stopChanges();
-    }
+    rangeChangers.forEach(RangeChanger::stopChanges);
   }
 
   /** Requires every split and merge to end, and to leave no task behind. Returns their number. */
   int awaitRangeChanges() {
-    if (rangeChanger == null) {
-      return 0;
-    }
-    waitUntilClear(rangeChanger::findLeftover, OPERATION_TIMEOUT);
+    rangeChangers.forEach(changer -> waitUntilClear(changer::findLeftover, OPERATION_TIMEOUT));
     if (partitionReaders != null) {
       waitUntilClear(partitionReaders::findMissingRecords, OPERATION_TIMEOUT);
     }
-    return rangeChanger.getChangeCount();
+    return rangeChangers.stream().mapToInt(RangeChanger::getChangeCount).sum();
   }
 
   void rotateTokens(Duration lifetime) {

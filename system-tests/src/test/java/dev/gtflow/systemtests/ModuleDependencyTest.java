@@ -55,6 +55,7 @@ class ModuleDependencyTest {
           examples/miswired    | examples    | api
           examples/clickstream | examples    | api
           examples/invoicing   | examples    | api
+          examples/statements  | examples    | api
           """)
   void usesOnlyAllowedPackages(String moduleDirectory, String packageName, String allowedNames) {
     JavaClasses classes =

@@ -13,6 +13,7 @@ import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.api.internal.plan.PlanOptions;
 import dev.gtflow.api.internal.plan.Planner;
+import dev.gtflow.api.internal.plan.StageCode;
 import dev.gtflow.api.internal.plan.StateConflict;
 import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.protocol.wire.Bytes;
@@ -20,6 +21,7 @@ import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.runtime.chain.CallPort;
 import dev.gtflow.runtime.chain.ChainEnvironment;
 import dev.gtflow.runtime.chain.ChainOutput;
+import dev.gtflow.runtime.chain.SinkAnnotator;
 import dev.gtflow.runtime.chain.StateMigration;
 import dev.gtflow.runtime.upgrade.SourceSample;
 import java.util.ArrayList;
@@ -34,6 +36,7 @@ import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +57,9 @@ final class JobExecution {
   private final Map<Integer, List<RestartingTask>> tasksByGroup = new LinkedHashMap<>();
   private final Map<Record, RecordQueue> queuesByRoute = new HashMap<>();
   private final List<RecordQueue> pendingQueues = new ArrayList<>();
-  private final Map<String, List<byte[]>> recordsBySink = new HashMap<>();
+  private final Map<String, SinkContent> sinksByName = new HashMap<>();
+  private final Map<String, Long> marksBySource = new HashMap<>();
+  private final Supplier<LoadedJob> jobLoader;
   private final Map<String, SourceSample> samplesBySource = new HashMap<>();
   private long timeMillis = START_TIME_MILLIS;
 
@@ -62,6 +67,7 @@ final class JobExecution {
   JobExecution(
       Supplier<LoadedJob> jobLoader, @Nullable PlanOptions options, long seed, long deploymentId) {
     this.deploymentId = deploymentId;
+    this.jobLoader = jobLoader;
     random = new SplittableRandom(seed);
     callClock = new CallClock(31 * seed + deploymentId);
     JobGraph graph = jobLoader.get().graph();
@@ -129,12 +135,7 @@ final class JobExecution {
                             sink.name(), old.getExternalSchema(), sink.getExternalSchema()))
             .ifPresent(
                 converter ->
-                    previous
-                        .getSinkRecords(sink.name())
-                        .forEach(
-                            record ->
-                                getSinkRecords(sink.name())
-                                    .add(converter.convertRecord(record, 0, record.length))));
+                    getSink(sink.name()).importRecords(previous.getSink(sink.name()), converter));
       }
     }
   }
@@ -169,8 +170,21 @@ final class JobExecution {
         record);
   }
 
-  List<byte[]> getSinkRecords(String sinkName) {
-    return recordsBySink.computeIfAbsent(sinkName, name -> new ArrayList<>());
+  SinkContent getSink(String sinkName) {
+    return sinksByName.computeIfAbsent(sinkName, name -> new SinkContent());
+  }
+
+  ExecutionPlan getPlan() {
+    return plan;
+  }
+
+  StageCode loadCode(String stageName) {
+    return jobLoader.get().getCode(stageName);
+  }
+
+  /** The source's queued records must be processed. */
+  void advanceSourceMark(String sourceName, long markMillis) {
+    marksBySource.merge(sourceName, markMillis, Math::max);
   }
 
   void runUntilIdle() {
@@ -306,7 +320,17 @@ final class JobExecution {
 
     @Override
     public ChainOutput getSinkOutput(String sinkName) {
-      return new UnboundedOutput((receiver, record) -> getSinkRecords(sinkName).add(record));
+      return new UnboundedOutput((receiver, record) -> getSink(sinkName).getRecords().add(record));
+    }
+
+    @Override
+    public SinkAnnotator getSinkAnnotator(String sinkName) {
+      return getSink(sinkName).createAnnotator(partition);
+    }
+
+    @Override
+    public LongSupplier getSourceMark(String sourceName) {
+      return () -> marksBySource.getOrDefault(sourceName, Long.MIN_VALUE);
     }
 
     @Override

@@ -42,9 +42,6 @@ import org.jspecify.annotations.Nullable;
 public final class JobTester {
   private static final int SEED_COUNT = 20;
 
-  /** Upgrades are judged as for a deployment without options on a cluster of three nodes. */
-  private static final int DEFAULT_PARTITION_COUNT = 3;
-
   /** The code of a run. {@code loader} builds it anew at each call. */
   private record Version(
       Supplier<LoadedJob> loader, Class<?> jobClass, Map<String, String> parameters) {
@@ -54,6 +51,8 @@ public final class JobTester {
   }
 
   private final long seed;
+  private final String name;
+  private final JobChain chain;
   private long deploymentId;
   private Version version;
   private JobGraph graph;
@@ -70,10 +69,18 @@ public final class JobTester {
   }
 
   private JobTester(Version version, @Nullable PlanOptions options, long seed) {
+    this(version, options, seed, JobChain.TESTED_JOB_NAME, new JobChain());
+  }
+
+  private JobTester(
+      Version version, @Nullable PlanOptions options, long seed, String name, JobChain chain) {
+    this.name = name;
+    this.chain = chain;
     this.seed = seed;
     this.version = version;
     this.graph = version.loader.get().graph();
     this.execution = new JobExecution(version.loader, options, seed, deploymentId);
+    chain.addJob(name, this, graph);
   }
 
   /** Runs {@code test} with 20 seeds. A failure names its seed. */
@@ -92,6 +99,15 @@ public final class JobTester {
         throw new AssertionError("failed with seed " + seed + ": " + e.getMessage(), e);
       }
     }
+  }
+
+  /**
+   * Starts the job whose sinks this one reads under {@code jobName}, and returns its tester. Throws
+   * {@link JobRejectedException} if a sink does not fit. {@link #flush} also flushes that job, and
+   * reads its new records. Without it, send to the source {@code JOB-SINK} directly.
+   */
+  public JobTester addUpstreamJob(String jobName, Job job, Map<String, String> parameters) {
+    return new JobTester(Version.of(job, parameters), null, seed, jobName, chain);
   }
 
   /** Queues lines, without terminators, for a text source. An empty one is a record too. */
@@ -139,6 +155,7 @@ public final class JobTester {
 
   /** Processes all queued records and due timers. An operator's exception propagates. */
   public void flush() {
+    chain.readUpstreamSinks(name, execution);
     execution.runUntilIdle();
   }
 
@@ -164,15 +181,17 @@ public final class JobTester {
       throw new JobRejectedException(
           losses.stream().map(loss -> "the upgrade deletes " + loss).toList());
     }
-    PlanOptions defaults = PlanOptions.of(DEFAULT_PARTITION_COUNT, true);
+    PlanOptions defaults = JobChain.DEFAULT_OPTIONS;
     boolean isMigration =
         TaskLayouts.findInPlacePlan(
                 Planner.createPlan(graph, defaults),
                 Planner.createPlan(loaded.graph(), defaults),
                 rules)
             .isEmpty();
+    Runnable recordUpgrade = chain.checkUpgrade(name, loaded.graph(), rules);
     JobExecution upgraded = new JobExecution(next.loader, null, seed, ++deploymentId);
     upgraded.migrateFrom(execution, rules, isMigration, findConflicts(next, rules, options));
+    recordUpgrade.run();
     version = next;
     graph = loaded.graph();
     execution = upgraded;
@@ -183,6 +202,7 @@ public final class JobTester {
     if (duration.isNegative()) {
       throw new IllegalArgumentException("duration " + duration + " must not be negative");
     }
+    chain.readUpstreamSinks(name, execution);
     execution.advanceTime(duration.toMillis());
   }
 
@@ -194,9 +214,13 @@ public final class JobTester {
   /** Returns all records of a sink so far. */
   public <T> List<T> readSink(String sinkName, Codec<T> codec) {
     getEndpoint(sinkName, StageKind.SINK, codec);
-    return execution.getSinkRecords(sinkName).stream()
+    return execution.getSink(sinkName).getRecords().stream()
         .map(record -> Codecs.normalize(codec).decode(record, 0, record.length))
         .toList();
+  }
+
+  JobExecution getExecution() {
+    return execution;
   }
 
   /** A test has no jars, so two jobs count as the same code if they have the same class. */

@@ -27,6 +27,7 @@ class ManualExamplesTest {
         "testing-jobs.md",
         "async-calls.md",
         "binary-sources.md",
+        "chained-jobs.md",
         "event-time.md"
       })
   void quotesOnlyCompiledCode(String pageName) throws IOException {

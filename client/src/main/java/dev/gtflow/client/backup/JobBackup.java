@@ -13,6 +13,7 @@ import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.route.JobRoutes;
 import dev.gtflow.protocol.route.RouteRequest;
 import dev.gtflow.protocol.route.RouteVersion;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.WireFormat;
 import java.time.Duration;
 import java.util.Comparator;
@@ -181,7 +182,7 @@ final class JobBackup {
               boolean isSuccessor =
                   owner.name().equals(cut.job().name())
                       && WireFormat.of(JobEndpoints.class)
-                          .decode(routes.endpoints())
+                          .decode(routes.endpoints(), FormatLevel.CURRENT)
                           .origins()
                           .stream()
                           .anyMatch(origin -> origin.backupId().equals(latest.id()));

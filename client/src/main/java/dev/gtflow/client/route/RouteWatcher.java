@@ -11,16 +11,15 @@ import dev.gtflow.client.cluster.ServerDirectory;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
-import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.range.RangeLayout;
 import dev.gtflow.protocol.range.RangeMap;
-import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.route.JobRoutes;
 import dev.gtflow.protocol.route.RouteRequest;
 import dev.gtflow.protocol.route.RouteVersion;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.WireFormat;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -182,12 +181,12 @@ public final class RouteWatcher {
 
   /** Returns a source of the resolved job, or throws the reason why there is none. */
   public JobEndpoints.Endpoint getSource(String name) {
-    return getEndpoint(getEndpoints().sources(), "source", name, ProducerErrors.UNKNOWN_SOURCE);
+    return new EndpointLookup(jobName, getEndpoints()).getSource(name);
   }
 
   /** Returns a sink of the resolved job, or throws the reason why there is none. */
   public JobEndpoints.Endpoint getSink(String name) {
-    return getEndpoint(getEndpoints().sinks(), "sink", name, ReadRequest.UNKNOWN_SINK);
+    return new EndpointLookup(jobName, getEndpoints()).getSink(name);
   }
 
   /** Producers' timers call this, so it returns false instead of throwing after a failure. */
@@ -366,17 +365,6 @@ public final class RouteWatcher {
     return requireNonNull(endpoints, "the routes are not resolved");
   }
 
-  private JobEndpoints.Endpoint getEndpoint(
-      List<JobEndpoints.Endpoint> candidates, String kind, String name, String errorCode) {
-    List<String> names = candidates.stream().map(JobEndpoints.Endpoint::name).toList();
-    if (!names.contains(name)) {
-      throw new RequestException(
-          errorCode,
-          "job \"%s\" has no %s \"%s\"; it has %s".formatted(jobName, kind, name, names));
-    }
-    return candidates.get(names.indexOf(name));
-  }
-
   private void scheduleSilenceCheck() {
     if (!isSilenceCheckScheduled && !isStopped && loop.nowNanos() < monitorEndNanos) {
       isSilenceCheckScheduled = true;
@@ -540,7 +528,7 @@ public final class RouteWatcher {
     relayCount = listTasks(JobDefinition.RELAY_GROUP_ID).size();
     ownerNodes =
         table.owners().values().stream().map(JobRoutes.Owner::address).collect(Collectors.toSet());
-    endpoints = WireFormat.of(JobEndpoints.class).decode(routes.endpoints());
+    endpoints = WireFormat.of(JobEndpoints.class).decode(routes.endpoints(), FormatLevel.CURRENT);
     refusingServers.clear();
     notifyListeners();
   }

@@ -17,6 +17,7 @@ import java.util.Optional;
  * @param waitMillis how long to wait for a record if there is none
  * @param confirmsEnd whether the task must confirm that it is not superseded, so that the end
  *     offset covers everything that was committed before this request
+ * @param consumer present if the reader is a source of another job
  */
 @MessageType(id = 420)
 public record ReadRequest(
@@ -27,7 +28,8 @@ public record ReadRequest(
     int maxBytes,
     boolean isSizeStrict,
     int waitMillis,
-    boolean confirmsEnd)
+    boolean confirmsEnd,
+    Optional<Consumer> consumer)
     implements Message {
   /** Stands for the first offset that is not trimmed. */
   public static final long EARLIEST = -1;
@@ -45,17 +47,63 @@ public record ReadRequest(
   public static final String PARTITIONS_CHANGED = "partitions_changed";
 
   /**
+   * A job that reads the sink. A node serves it only once it knows that version of the job, since
+   * it would otherwise delete records that the job holds.
+   *
+   * @param knownMarkMillis a later mark ends the wait for records
+   */
+  public record Consumer(long jobId, long jobVersion, long knownMarkMillis) {}
+
+  public ReadRequest(
+      TaskId task,
+      String sinkName,
+      long offset,
+      Optional<Integer> historyId,
+      int maxBytes,
+      boolean isSizeStrict,
+      int waitMillis,
+      boolean confirmsEnd) {
+    this(
+        task,
+        sinkName,
+        offset,
+        historyId,
+        maxBytes,
+        isSizeStrict,
+        waitMillis,
+        confirmsEnd,
+        Optional.empty());
+  }
+
+  public ReadRequest withConsumer(Consumer job) {
+    return new ReadRequest(
+        task,
+        sinkName,
+        offset,
+        historyId,
+        maxBytes,
+        isSizeStrict,
+        waitMillis,
+        confirmsEnd,
+        Optional.of(job));
+  }
+
+  /**
    * The records from the requested offset, and the partition's committed end.
    *
    * @param history covers the chunks, and the record before them
    * @param isFinal whether a split or merge has ended the partition at {@code endOffset}
+   * @param deletedOffset the records before it are deleted
+   * @param markMillis no record from {@code endOffset} on has an earlier event time
    */
   public record Response(
       long taskEpoch,
       List<EncodedChunk> chunks,
       long endOffset,
       List<HistoryRun> history,
-      boolean isFinal)
+      boolean isFinal,
+      long deletedOffset,
+      long markMillis)
       implements TaskResponse {}
 
   /** Returns a request that checks a position and confirms the end, and fetches no record. */

@@ -16,6 +16,9 @@ public record TrimRequest(TaskId task, String sinkName, long offset, Optional<In
   /** Error code: the partition's log does not accept the trim. */
   public static final String NOT_DURABLE = "trim_not_durable";
 
+  /** Error code: another job has yet to read some of the records. */
+  public static final String RECORDS_HELD = "records_held";
+
   /** Confirms that the trim is durable. */
   public record Response(long taskEpoch) implements TaskResponse {}
 }

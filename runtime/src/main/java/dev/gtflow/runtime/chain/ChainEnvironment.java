@@ -6,12 +6,18 @@ import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.protocol.env.ClusterClock;
 import dev.gtflow.protocol.range.RangeLayout;
 import dev.gtflow.protocol.range.RangeMap;
+import java.util.function.LongSupplier;
 
 /** What an operator chain needs from the task or the test that runs it. */
 public interface ChainEnvironment {
   ChainOutput getChannelOutput(ChannelPlan channel);
 
   ChainOutput getSinkOutput(String sinkName);
+
+  /** Returns a time that no unprocessed record of a source with marks precedes. */
+  default LongSupplier getSourceMark(String sourceName) {
+    return () -> Long.MIN_VALUE;
+  }
 
   default SinkAnnotator getSinkAnnotator(String sinkName) {
     return SinkAnnotator.NONE;

@@ -11,6 +11,7 @@ import dev.gtflow.api.internal.eventtime.Event;
 import dev.gtflow.api.internal.eventtime.EventTimers;
 import dev.gtflow.api.internal.eventtime.ProgressOperator;
 import dev.gtflow.api.internal.graph.Channel;
+import dev.gtflow.api.internal.graph.SinkLink;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.plan.ChainPlan;
@@ -19,7 +20,6 @@ import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.api.internal.plan.OrderOrigins;
 import dev.gtflow.api.internal.plan.Routing;
-import dev.gtflow.api.internal.window.WindowSpec;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.protocol.admin.EventTimeProgress;
 import dev.gtflow.protocol.range.HashRange;
@@ -31,11 +31,8 @@ import dev.gtflow.runtime.state.StateMemory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -47,61 +44,6 @@ import org.jspecify.annotations.Nullable;
  * records of their channels, and are checkpointed with the task's state. See journal/event-time.md.
  */
 final class MarkTracker {
-  /** A stage that passes marks on. */
-  private static final class Vertex {
-    final Stage stage;
-    final StageRunner runner;
-    final boolean hasCompleteOutput;
-    final long outputDelayMillis;
-    final List<Vertex> fusedSenders = new ArrayList<>();
-    final List<SenderMarks> marksByChannel = new ArrayList<>();
-    final List<LongConsumer> markWriters = new ArrayList<>();
-    long inputMillis = Long.MIN_VALUE;
-    long outputMillis = Long.MIN_VALUE;
-    long sentMillis = Long.MIN_VALUE;
-
-    /** The stored final times of this task, or of those whose keys it has imported. */
-    final LongSummaryStatistics storedFinalMillis = new LongSummaryStatistics();
-
-    /** The event-time stages of this task that get this stage's marks, directly or not. */
-    final Set<Vertex> fusedSuccessors = new LinkedHashSet<>();
-
-    final List<Receivers> receivers = new ArrayList<>();
-
-    /** Null unless this is a {@code mapAsync} stage. */
-    @Nullable AsyncCalls calls;
-
-    /** Whether this stage or a fused one before it has a due timer. */
-    boolean isAdvancing;
-
-    /** The task's {@link #firedTimerCount} when the last mark was sent. */
-    long sentTimerCount;
-
-    /** Each epoch sends its first mark even if unchanged, since its receivers may be new. */
-    boolean hasSentMark;
-
-    Vertex(Stage stage, StageRunner runner, boolean hasCompleteOutput) {
-      this.hasCompleteOutput = hasCompleteOutput;
-      this.stage = stage;
-      this.runner = runner;
-      outputDelayMillis = stage.windows().map(WindowSpec::getOutputDelayMillis).orElse(0L);
-    }
-
-    int countReceivers() {
-      int count = 0;
-      for (Receivers channelReceivers : receivers) {
-        count += channelReceivers.getCount();
-      }
-      return count;
-    }
-
-    /** The least and the greatest long stand for no mark and the end of the input. */
-    long delayMark(long millis) {
-      return millis == Long.MAX_VALUE
-          ? millis
-          : Math.max(millis, Long.MIN_VALUE + outputDelayMillis) - outputDelayMillis;
-    }
-  }
 
   static final String COLUMN_NAME = "#event-time";
 
@@ -122,8 +64,9 @@ final class MarkTracker {
   private final SharedColumn entries;
 
   /** In topological order. */
-  private final Map<String, Vertex> vertices = new LinkedHashMap<>();
+  private final Map<String, MarkVertex> vertices = new LinkedHashMap<>();
 
+  private final List<MarkVertex> sources = new ArrayList<>();
   private final Map<String, SenderMarks> marksBySubject = new HashMap<>();
   private final Map<Integer, SenderMarks> marksByChannelId = new HashMap<>();
 
@@ -148,7 +91,7 @@ final class MarkTracker {
       int partition,
       int rangeIndex,
       Invocation invocation,
-      long deploymentId,
+      ChainEnvironment environment,
       LoadedJob job,
       Map<String, StageRunner> runners,
       Map<Integer, ChainOutput> outputsByChannelId,
@@ -158,20 +101,28 @@ final class MarkTracker {
     this.partition = partition;
     this.rangeIndex = rangeIndex;
     hashRange = invocation.hashRange;
-    this.deploymentId = deploymentId;
+    deploymentId = environment.getDeploymentId();
     this.job = job;
     store = invocation.store;
     entries = store.createSharedEntries(COLUMN_NAME);
     for (Stage stage : chain.stages()) {
-      if (stage.kind() == StageKind.PROGRESS
+      if (stage.startsMarks()
           || stage.inputs().stream().anyMatch(input -> input.requiredType().isComplete())) {
         vertices.put(
             stage.name(),
-            new Vertex(
+            new MarkVertex(
                 stage,
-                requireNonNull(runners.get(stage.name())),
+                runners.get(stage.name()),
                 plan.graph().getChannelsFrom(stage.name()).stream()
                     .anyMatch(channel -> channel.type().isComplete())));
+      }
+      if (stage.isCompleteEndpoint() && stage.kind() == StageKind.SOURCE) {
+        getVertex(stage.name()).sourceMark = environment.getSourceMark(stage.name());
+        sources.add(getVertex(stage.name()));
+      } else if (stage.isCompleteEndpoint()) {
+        getVertex(stage.name())
+            .markWriters
+            .add(environment.getSinkAnnotator(stage.name())::advanceMark);
       }
       if (rangeIndex == 0 && stage.kind().usesEventTime()) {
         UpstreamProducers producers = new UpstreamProducers(job, stage.name());
@@ -186,7 +137,7 @@ final class MarkTracker {
     }
     for (ChannelPlan outbound : chain.outboundChannels()) {
       if (outbound.channel().type().isComplete()) {
-        Vertex vertex = getVertex(outbound.channel().fromStage());
+        MarkVertex vertex = getVertex(outbound.channel().fromStage());
         Receivers receivers = requireNonNull(receiversByChannelId.get(outbound.id()));
         vertex.receivers.add(receivers);
         vertex.markWriters.add(
@@ -196,7 +147,7 @@ final class MarkTracker {
                     requireNonNull(outputsByChannelId.get(outbound.id())), receivers)));
       }
     }
-    for (Vertex vertex : vertices.values()) {
+    for (MarkVertex vertex : vertices.values()) {
       if (vertex.stage.kind().usesEventTime()) {
         addSuccessor(vertex.fusedSenders, vertex);
       }
@@ -208,7 +159,7 @@ final class MarkTracker {
       int channelId, Invocation invocation, Supplier<Emitter<Object>> stageInputFactory) {
     Channel channel = plan.graph().channels().get(channelId);
     String channelName = plan.graph().getStableChannelName(channelId);
-    Vertex vertex = getVertex(channel.toStage());
+    MarkVertex vertex = getVertex(channel.toStage());
     SenderMarks marks = new SenderMarks(channelName, deploymentId);
     marksByChannelId.put(channelId, marks);
     marks.listSubjects().forEach(subject -> marksBySubject.put(subject, marks));
@@ -273,7 +224,7 @@ final class MarkTracker {
 
   /** Holds the marks of a stage, if it has any, at the earliest of its pending calls. */
   void addCalls(String stageName, AsyncCalls calls) {
-    Vertex vertex = vertices.get(stageName);
+    MarkVertex vertex = vertices.get(stageName);
     if (vertex != null) {
       vertex.calls = calls;
     }
@@ -286,6 +237,9 @@ final class MarkTracker {
 
   /** Returns whether marks have yet to be applied or passed on. */
   boolean hasWork() {
+    for (MarkVertex source : sources) {
+      hasWork |= source.sourceMark.getAsLong() > source.inputMillis;
+    }
     return hasWork;
   }
 
@@ -296,13 +250,13 @@ final class MarkTracker {
 
   /** Fires one timer of a stage if its input is complete before the deadline. */
   boolean tryFireTimer(String stageName) {
-    Vertex vertex = vertices.get(stageName);
+    MarkVertex vertex = vertices.get(stageName);
     if (vertex == null || !mayFireTimer(vertex) || exceedsStateLimit(vertex)) {
       return false;
     }
     firedTimerCount++;
     // A later stage can finish a time only when all keys have passed it.
-    return vertex.runner.tryFireEventTimer(vertex.inputMillis, vertex.hasCompleteOutput);
+    return vertex.getRunner().tryFireEventTimer(vertex.inputMillis, vertex.hasCompleteOutput);
   }
 
   /** Returns whether the state memory limit pauses a stage. Other tasks may end that silently. */
@@ -318,14 +272,14 @@ final class MarkTracker {
     loadState();
     hasWork = false;
     List<EventTimeProgress> slowestProducers = new ArrayList<>();
-    for (Vertex vertex : vertices.values()) {
+    for (MarkVertex vertex : vertices.values()) {
       for (SenderMarks marks : vertex.marksByChannel) {
         marks.deleteRemovedEntries(markEntryWriter);
       }
       vertex.inputMillis = computeInputMillis(vertex, slowestProducers);
       raiseFinalTime(vertex, vertex.inputMillis);
-      vertex.runner.updateEventTimeWait(vertex.inputMillis);
-      boolean hasDueTimer = vertex.runner.hasEventTimer(vertex.inputMillis);
+      vertex.updateEventTimeWait();
+      boolean hasDueTimer = vertex.hasEventTimer(vertex.inputMillis);
       vertex.outputMillis =
           vertex.delayMark(hasDueTimer ? getTimerOutputMillis(vertex) : vertex.inputMillis);
       hasWork |= hasDueTimer;
@@ -348,8 +302,8 @@ final class MarkTracker {
     progress = slowestProducers;
   }
 
-  private static void addSuccessor(List<Vertex> senders, Vertex successor) {
-    for (Vertex sender : senders) {
+  private static void addSuccessor(List<MarkVertex> senders, MarkVertex successor) {
+    for (MarkVertex sender : senders) {
       if (sender.fusedSuccessors.add(successor)) {
         addSuccessor(sender.fusedSenders, successor);
       }
@@ -357,17 +311,17 @@ final class MarkTracker {
   }
 
   /** Later stages go first, since they free the state that this one's output adds. */
-  private static boolean mayFireTimer(Vertex vertex) {
-    for (Vertex successor : vertex.fusedSuccessors) {
-      if (successor.runner.hasEventTimer(successor.inputMillis)) {
+  private static boolean mayFireTimer(MarkVertex vertex) {
+    for (MarkVertex successor : vertex.fusedSuccessors) {
+      if (successor.hasEventTimer(successor.inputMillis)) {
         return false;
       }
     }
-    return vertex.runner.hasEventTimer(vertex.inputMillis);
+    return vertex.hasEventTimer(vertex.inputMillis);
   }
 
   /** A stage's output is input for its fused successors, which no {@link ChainInput} limits. */
-  private boolean exceedsStateLimit(Vertex vertex) {
+  private boolean exceedsStateLimit(MarkVertex vertex) {
     if (vertex.fusedSuccessors.isEmpty()) {
       return false;
     }
@@ -389,7 +343,7 @@ final class MarkTracker {
     areTimesLoaded = true;
     loadEntries(kind -> kind != Kind.ROW);
     startMillisBySubject.forEach((subject, millis) -> writeMarkEntry(subject, 0, millis));
-    for (Vertex vertex : vertices.values()) {
+    for (MarkVertex vertex : vertices.values()) {
       vertex.marksByChannel.forEach(marks -> marks.storeTags(markEntryWriter));
       restoreFinalTime(vertex);
     }
@@ -416,17 +370,17 @@ final class MarkTracker {
     loadTimes();
     vertices.values().forEach(this::updateTableKeys);
     loadEntries(kind -> kind == Kind.ROW);
-    for (Vertex vertex : vertices.values()) {
-      if (vertex.runner.getOperator() instanceof ProgressOperator<?> operator) {
+    for (MarkVertex vertex : vertices.values()) {
+      if (vertex.findOperator() instanceof ProgressOperator<?> operator) {
         // Not every upgrade drains, and the next one may add a producer again.
         for (boolean hasMoreKeys = true; hasMoreKeys; ) {
-          hasMoreKeys = vertex.runner.updateRestoredKeys();
+          hasMoreKeys = vertex.getRunner().updateRestoredKeys();
         }
         for (String producer : operator.getProducers()) {
           byte[] key = requireNonNull(job.getCode(vertex.stage.name()).keyCodec()).encode(producer);
           if (hashRange.containsHash(Partitioner.computeRoutingHash(key, 0, key.length))) {
             store.selectKey(key, 0, key.length);
-            vertex.runner.runCallback(operator::loadProducer);
+            vertex.getRunner().runCallback(operator::loadProducer);
           }
         }
       }
@@ -443,7 +397,7 @@ final class MarkTracker {
               ? startMillisBySubject.containsKey(entry.subject())
               : marks.restoreEntry(entry, value));
     }
-    Vertex vertex = vertices.get(entry.subject());
+    MarkVertex vertex = vertices.get(entry.subject());
     if (vertex == null) {
       entries.discardEntry(name);
       return false;
@@ -462,7 +416,7 @@ final class MarkTracker {
    * times, and only the least holds for all keys. Earlier releases stored the greatest, which the
    * timers of the fused stages before this one correct.
    */
-  private void restoreFinalTime(Vertex vertex) {
+  private void restoreFinalTime(MarkVertex vertex) {
     if (!vertex.stage.kind().usesEventTime()) {
       return;
     }
@@ -470,8 +424,8 @@ final class MarkTracker {
         vertex.storedFinalMillis.getCount() == 0
             ? Long.MIN_VALUE
             : vertex.storedFinalMillis.getMin();
-    for (Vertex sender : vertices.values()) {
-      if (sender.fusedSuccessors.contains(vertex) && sender.runner.hasEventTimer(millis)) {
+    for (MarkVertex sender : vertices.values()) {
+      if (sender.fusedSuccessors.contains(vertex) && sender.hasEventTimer(millis)) {
         millis = getTimerOutputMillis(sender);
       }
     }
@@ -479,20 +433,26 @@ final class MarkTracker {
   }
 
   /** The output of a stage's next timer has the time 1 ms before its deadline. */
-  private static long getTimerOutputMillis(Vertex vertex) {
-    return Math.max(vertex.runner.getNextEventTimerMillis(), Long.MIN_VALUE + 1) - 1;
+  private static long getTimerOutputMillis(MarkVertex vertex) {
+    return Math.max(vertex.getRunner().getNextEventTimerMillis(), Long.MIN_VALUE + 1) - 1;
   }
 
-  private long computeInputMillis(Vertex vertex, List<EventTimeProgress> slowestProducers) {
-    long millis = Long.MAX_VALUE;
-    if (vertex.runner.getOperator() instanceof ProgressOperator<?> operator) {
+  private long computeInputMillis(MarkVertex vertex, List<EventTimeProgress> slowestProducers) {
+    long millis = vertex.sourceMark.getAsLong();
+    if (sources.contains(vertex) && millis < Long.MAX_VALUE) {
+      SinkLink link = vertex.stage.getLink();
+      slowestProducers.add(
+          new EventTimeProgress(
+              vertex.stage.name(), link.jobName() + "/" + link.sinkName(), millis));
+    }
+    if (vertex.findOperator() instanceof ProgressOperator<?> operator) {
       Event<String> slowest = operator.findSlowestProducer().orElse(null);
       if (slowest != null && slowest.timeMillis() < millis) {
         millis = slowest.timeMillis();
         slowestProducers.add(new EventTimeProgress(vertex.stage.name(), slowest.value(), millis));
       }
     }
-    for (Vertex sender : vertex.fusedSenders) {
+    for (MarkVertex sender : vertex.fusedSenders) {
       millis = Math.min(millis, sender.outputMillis);
     }
     for (SenderMarks marks : vertex.marksByChannel) {
@@ -501,20 +461,20 @@ final class MarkTracker {
     return millis;
   }
 
-  private void raiseFinalTime(Vertex vertex, long millis) {
-    if (vertex.stage.kind().usesEventTime() && millis > vertex.runner.getCurrentTimeMillis()) {
+  private void raiseFinalTime(MarkVertex vertex, long millis) {
+    if (vertex.stage.kind().usesEventTime() && millis > vertex.getRunner().getCurrentTimeMillis()) {
       setFinalTime(vertex, millis);
     }
   }
 
-  private void setFinalTime(Vertex vertex, long millis) {
-    vertex.runner.setEventTimeMillis(millis);
+  private void setFinalTime(MarkVertex vertex, long millis) {
+    vertex.getRunner().setEventTimeMillis(millis);
     entries.setEntry(nameOwnEntry(Kind.FINAL_TIME, vertex.stage.name(), 0), millis);
   }
 
-  private void sendMark(Vertex vertex) {
+  private void sendMark(MarkVertex vertex) {
     long millis = vertex.outputMillis;
-    if (!vertex.hasSentMark) {
+    if (!vertex.hasSentMark && vertex.stage.kind() != StageKind.SINK) {
       vertex.markWriters.forEach(writer -> writer.accept(SenderMarks.computeTag(deploymentId)));
     }
     if (millis != vertex.sentMillis || !vertex.hasSentMark) {
@@ -538,36 +498,36 @@ final class MarkTracker {
     };
   }
 
-  private void storeRow(Vertex vertex, Event<?> version) {
+  private void storeRow(MarkVertex vertex, Event<?> version) {
     Runnable addRow =
         () -> {
-          EventTimers.requireIncompleteTime(vertex.runner, version);
+          EventTimers.requireIncompleteTime(vertex.getRunner(), version);
           addRow(vertex, version);
         };
-    vertex.runner.tryProcessRow(version, addRow, rangeIndex == 0);
+    vertex.getRunner().tryProcessRow(version, addRow, rangeIndex == 0);
   }
 
   /** An upgrade may have changed the key selector of a broadcast table. */
-  private void updateTableKeys(Vertex vertex) {
-    if (vertex.runner.getOperator() instanceof BroadcastJoinOperator<?, ?, ?, ?, ?> join
-        && !vertex.runner.getUpdatePass().isComplete()) {
+  private void updateTableKeys(MarkVertex vertex) {
+    if (vertex.findOperator() instanceof BroadcastJoinOperator<?, ?, ?, ?, ?> join
+        && !vertex.getRunner().getUpdatePass().isComplete()) {
       join.removeRekeyedRows().forEach(version -> restoreRow(vertex, version));
-      vertex.runner.getUpdatePass().markComplete();
+      vertex.getRunner().getUpdatePass().markComplete();
     }
   }
 
   /** The present key selector may fail on a stored row. */
-  private void restoreRow(Vertex vertex, Event<?> version) {
-    vertex.runner.tryProcessRow(version, () -> addRow(vertex, version), rangeIndex == 0);
+  private void restoreRow(MarkVertex vertex, Event<?> version) {
+    vertex.getRunner().tryProcessRow(version, () -> addRow(vertex, version), rangeIndex == 0);
   }
 
   @SuppressWarnings("unchecked") // The version comes from the codec of the stage's second input.
-  private static void addRow(Vertex vertex, Event<?> version) {
-    ((BroadcastJoinOperator<?, ?, Object, ?, ?>) vertex.runner.getOperator())
+  private static void addRow(MarkVertex vertex, Event<?> version) {
+    ((BroadcastJoinOperator<?, ?, Object, ?, ?>) vertex.getRunner().getOperator())
         .addRow((Event<Object>) version);
   }
 
-  private Codec<Object> getRowCodec(Vertex vertex) {
+  private Codec<Object> getRowCodec(MarkVertex vertex) {
     return job.getCode(vertex.stage.name()).inputCodecs().get(1);
   }
 
@@ -580,7 +540,7 @@ final class MarkTracker {
         .encodeName();
   }
 
-  private Vertex getVertex(String stageName) {
+  private MarkVertex getVertex(String stageName) {
     return requireNonNull(vertices.get(stageName));
   }
 }

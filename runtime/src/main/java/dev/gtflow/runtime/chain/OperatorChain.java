@@ -76,7 +76,7 @@ public final class OperatorChain {
   private final Map<String, Object> operatorsByStage = new LinkedHashMap<>();
   private final Map<String, StageRunner> runnersByStage = new LinkedHashMap<>();
   private final StageDependencies dependencies;
-  private final Map<String, ChainOutput> sinkOutputs = new HashMap<>();
+  private final ChainSinks sinks;
   private final Map<String, ChainInput> sourceInputs = new HashMap<>();
   private final Map<Integer, ChainInput> channelInputs = new HashMap<>();
   private final Map<Integer, ChainOutput> outputsByChannelId = new HashMap<>();
@@ -108,6 +108,7 @@ public final class OperatorChain {
     RangeMap ownMap = environment.getRangeMap(chain);
     invocation = new Invocation(store, partition, ownMap, environment.createProfiler(chain));
     rangeIndex = new RangeLookup(ownMap).selectIndex((int) invocation.hashRange.start());
+    sinks = new ChainSinks(plan, job, environment, invocation);
     dependencies = new StageDependencies(chain);
     leakDetector = new LeakDetector(environment::nowNanos);
     // Downstream first, because an operator receives its emitters when it is created.
@@ -116,14 +117,14 @@ public final class OperatorChain {
     }
     regroupings = new Regroupings(store, operatorsByStage.values());
     marks =
-        plan.graph().stages().stream().anyMatch(stage -> stage.kind() == StageKind.PROGRESS)
+        plan.graph().stages().stream().anyMatch(Stage::startsMarks)
             ? new MarkTracker(
                 plan,
                 chain,
                 partition,
                 rangeIndex,
                 invocation,
-                environment.getDeploymentId(),
+                environment,
                 job,
                 runnersByStage,
                 outputsByChannelId,
@@ -454,12 +455,7 @@ public final class OperatorChain {
       sourceInputs.put(
           name, createSourceInput(stage, Codecs.normalize(code.outputCodecs().get(0)), outputs));
     } else if (stage.kind() == StageKind.SINK) {
-      ChainOutput output = environment.getSinkOutput(name);
-      dependencies.getReachableOutputs(name).add(output);
-      sinkOutputs.put(
-          name,
-          HashedSinkOutput.wrapIfKeyed(
-              plan, stage, output, environment.getSinkAnnotator(name), invocation));
+      dependencies.getReachableOutputs(name).add(sinks.addSink(stage));
     } else {
       StageRunner runner = new StageRunner(stage, code, invocation, environment, outputs);
       if (runner.getOperator() instanceof DeduplicateOperator<?> operator
@@ -534,7 +530,7 @@ public final class OperatorChain {
   private Emitter<Object> createFusedReceiver(Channel channel) {
     // A sink encodes at once, and a source's only consumer gets a newly decoded record.
     boolean isUnshared =
-        sinkOutputs.containsKey(channel.toStage())
+        sinks.hasSink(channel.toStage())
             || (plan.graph().getStage(channel.fromStage()).kind() == StageKind.SOURCE
                 && plan.graph().getChannelsFrom(channel.fromStage()).size() == 1);
     Emitter<Object> receiver = createReceiver(channel);
@@ -550,16 +546,10 @@ public final class OperatorChain {
   }
 
   private Emitter<Object> createReceiver(Channel channel) {
-    ChainOutput sink = sinkOutputs.get(channel.toStage());
-    return sink == null
-        ? Objects.requireNonNull(runnersByStage.get(channel.toStage()))
-            .createInput(channel.inputIndex(), keySendersByChannel.get(channel))
-        : new RecordWriter(
-            Codecs.normalize(job.getCode(channel.toStage()).inputCodecs().get(0)),
-            sink,
-            record -> partition,
-            null,
-            null);
+    return sinks.hasSink(channel.toStage())
+        ? sinks.createWriter(channel.toStage(), partition)
+        : Objects.requireNonNull(runnersByStage.get(channel.toStage()))
+            .createInput(channel.inputIndex(), keySendersByChannel.get(channel));
   }
 
   private ToIntFunction<Object> createRouter(ChannelPlan outbound) {

@@ -14,7 +14,8 @@ public interface SinkAnnotator {
 
   default void addHash(int routingHash) {}
 
-  default void addTime(long timeMillis) {}
+  /** Sets the event time of the following records. */
+  default void setTime(long timeMillis) {}
 
   /** States that no later record has a time before {@code markMillis}. A lower mark is ignored. */
   default void advanceMark(long markMillis) {}

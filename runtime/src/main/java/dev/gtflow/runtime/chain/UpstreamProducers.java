@@ -13,7 +13,8 @@ import java.util.function.BiConsumer;
 
 /** The producers whose records can reach an event-time stage. */
 final class UpstreamProducers {
-  private record Producer(String progressStageName, String name, long startMillis) {}
+  private record Producer(
+      String progressStageName, String name, long startMillis, boolean isSink) {}
 
   private static final String SUBJECT_INFIX = "#producer/";
 
@@ -52,6 +53,12 @@ final class UpstreamProducers {
     String change =
         "it adds producer \"%s\" to stage \"%s\", but "
             .formatted(producer.name, producer.progressStageName);
+    if (producer.isSink && finalMillis < Long.MAX_VALUE) {
+      return StageFailure.createRefusal(
+          "it adds source \"%s\", but the results before %s are final"
+              .formatted(producer.progressStageName, Instant.ofEpochMilli(finalMillis)),
+          "Read the sink into new stages");
+    }
     return finalMillis == Long.MAX_VALUE
         ? StageFailure.createRefusal(
             change + "all producers have ended and all results are final", "Deploy a new job")
@@ -73,8 +80,17 @@ final class UpstreamProducers {
               (name, startMillis) ->
                   producersBySubject.put(
                       getSubjectPrefix() + upstreamName + "/" + name,
-                      new Producer(upstreamName, name, startMillis)));
+                      new Producer(upstreamName, name, startMillis, false)));
     }
+    job.graph()
+        .getStage(upstreamName)
+        .keyRule()
+        .link()
+        .ifPresent(
+            link ->
+                producersBySubject.put(
+                    getSubjectPrefix() + upstreamName + "/" + link.jobName(),
+                    new Producer(upstreamName, link.jobName(), Long.MIN_VALUE, true)));
     job.graph().getChannelsInto(upstreamName).stream()
         .filter(channel -> channel.type().isComplete())
         .forEach(channel -> addProducers(job, channel.fromStage(), visitedNames));

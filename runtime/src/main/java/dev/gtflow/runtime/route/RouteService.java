@@ -20,6 +20,7 @@ import dev.gtflow.protocol.route.JobRoutes;
 import dev.gtflow.protocol.route.RouteRequest;
 import dev.gtflow.protocol.route.RouteVersion;
 import dev.gtflow.protocol.rpc.Messenger;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import java.util.HashMap;
@@ -264,6 +265,9 @@ public final class RouteService {
         new RouteVersion(
             cluster.getClusterId(), job.id(), job.version(), job.sumLayoutRevisions(), epochSum);
     return new JobRoutes(
-        version, WireFormat.of(JobEndpoints.class).encode(endpoints), owners, layouts);
+        version,
+        WireFormat.of(JobEndpoints.class).encode(endpoints, FormatLevel.CURRENT),
+        owners,
+        layouts);
   }
 }

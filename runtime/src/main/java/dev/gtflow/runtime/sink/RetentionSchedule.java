@@ -11,6 +11,7 @@ import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.ClusterClock;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.route.RouteService;
 import dev.gtflow.runtime.spec.JobDefinitions;
@@ -26,18 +27,20 @@ final class RetentionSchedule {
   private static final long MIN_CHECK_INTERVAL_MILLIS = 1_000;
   private static final long MAX_CHECK_INTERVAL_MILLIS = 60_000;
 
-  /** Deletes a local partition's records that are older than {@code cutoffMillis}. */
+  /** Deletes a local partition's expired records. */
   interface Trimmer {
-    void applyRetention(TaskId task, String sinkName, long cutoffMillis);
+    void applyRetention(TaskId task, String sinkName, Expiry expiry);
   }
 
   private record JobRetention(
       long jobVersion, Map<String, Long> millisBySink, long clockOffsetMillis) {}
 
   private final NodeServices services;
+  private final SinkHolds holds;
   private final Map<Long, JobRetention> retentionsByJobId = new HashMap<>();
 
-  RetentionSchedule(NodeServices services) {
+  RetentionSchedule(NodeServices services, SinkHolds holds) {
+    this.holds = holds;
     this.services = services;
   }
 
@@ -68,10 +71,17 @@ final class RetentionSchedule {
     return Math.min(jobMillis, jobMillis - ClusterClock.MAX_CLOCK_ERROR_MILLIS);
   }
 
+  Expiry getExpiry(long jobId, String sinkName) {
+    long cutoffMillis = getCutoffMillis(jobId, sinkName);
+    return cutoffMillis == Long.MIN_VALUE
+        ? Expiry.NONE
+        : new Expiry(cutoffMillis, holds.getHolds(jobId, sinkName));
+  }
+
   /**
    * Returns the time of the job's {@link SinkClock} before which the sink's records have expired.
    */
-  long getCutoffMillis(long jobId, String sinkName) {
+  private long getCutoffMillis(long jobId, String sinkName) {
     return Optional.ofNullable(retentionsByJobId.get(jobId))
         .flatMap(
             retention ->
@@ -124,7 +134,13 @@ final class RetentionSchedule {
       TaskId task = assignment.task();
       if (task.jobId() == job.id()
           && (sink.hasGroup(task.groupId()) || task.equals(job.getSealedLogTask()))) {
-        trimmer.applyRetention(task, sink.name(), getCutoffMillis(job.id(), sink.name()));
+        Futures.reportFailure(
+            holds
+                .fetchHolds(job.id(), sink.name())
+                .thenRun(
+                    () ->
+                        trimmer.applyRetention(
+                            task, sink.name(), getExpiry(job.id(), sink.name()))));
       }
     }
     services

@@ -80,8 +80,8 @@ final class SealedLogService implements TaskComponent {
     return task.callSinks(request);
   }
 
-  void applyRetention(String sinkName, long cutoffMillis) {
-    tasks.values().forEach(task -> task.applyRetention(sinkName, cutoffMillis));
+  void applyRetention(String sinkName, Expiry expiry) {
+    tasks.values().forEach(task -> task.applyRetention(sinkName, expiry));
   }
 
   private void pollMetadata() {

@@ -128,9 +128,9 @@ final class SealedTask implements LogOwner {
     return restoreFailure;
   }
 
-  void applyRetention(String sinkName, long cutoffMillis) {
+  void applyRetention(String sinkName, Expiry expiry) {
     if (state != State.RESTORING) {
-      sinks.applyRetention(sinkName, cutoffMillis);
+      sinks.applyRetention(sinkName, expiry);
     }
   }
 

@@ -35,6 +35,7 @@ final class SinkPartition implements SinkWriter, SinkAnnotator, CheckpointPartic
   /** A failover can add a range, so only snapshots list all of them. */
   private static final int MAX_REPEATED_RANGE_COUNT = 8;
 
+  private static final long NO_EVENT_TIME = Long.MIN_VALUE;
   private static final WireFormat<Annotations> ANNOTATIONS = WireFormat.of(Annotations.class);
   private static final WireFormat<Section> FORMAT = WireFormat.of(Section.class);
 
@@ -83,6 +84,7 @@ final class SinkPartition implements SinkWriter, SinkAnnotator, CheckpointPartic
 
   private final RecordAttributes.Builder openAttributes = new RecordAttributes.Builder();
   private RecordAttributes.Kind kind = RecordAttributes.Kind.UNKNOWN;
+  private long eventTimeMillis = NO_EVENT_TIME;
   private long markMillis = RecordAttributes.NO_MARK;
   private long checkpointedMarkMillis = RecordAttributes.NO_MARK;
   private long committedMarkMillis = RecordAttributes.NO_MARK;
@@ -178,8 +180,8 @@ final class SinkPartition implements SinkWriter, SinkAnnotator, CheckpointPartic
   }
 
   @Override
-  public void addTime(long timeMillis) {
-    openAttributes.addTime(timeMillis);
+  public void setTime(long timeMillis) {
+    eventTimeMillis = timeMillis;
   }
 
   @Override
@@ -192,6 +194,9 @@ final class SinkPartition implements SinkWriter, SinkAnnotator, CheckpointPartic
     openChunk.writeVarInt(length);
     openChunk.writeRaw(array, offset, length);
     openRecordCount++;
+    if (eventTimeMillis != NO_EVENT_TIME) {
+      openAttributes.addTime(eventTimeMillis);
+    }
     if (openChunk.getSize() + openAttributes.getByteCount() >= settings.get().blockBytes()) {
       rollOpenChunk();
     }

@@ -14,6 +14,7 @@ import dev.gtflow.runtime.checkpoint.SectionNames;
 import dev.gtflow.runtime.host.TaskPlugin;
 import dev.gtflow.runtime.host.TaskRouter;
 import dev.gtflow.runtime.node.NodeServices;
+import dev.gtflow.runtime.node.TaskErrors;
 import dev.gtflow.runtime.task.TaskContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -25,13 +26,16 @@ public final class SinkPlugin implements TaskPlugin {
   private final SinkMemory memory;
   private final RetentionSchedule retention;
   private final RangeCatalog catalog;
+  private final SinkHolds holds;
 
-  public SinkPlugin(NodeServices services, SinkSettings settings, RangeCatalog catalog) {
+  public SinkPlugin(
+      NodeServices services, SinkSettings settings, RangeCatalog catalog, SinkHolds holds) {
+    this.holds = holds;
     this.services = services;
     this.settings = settings;
     this.catalog = catalog;
     memory = new SinkMemory(settings, services.environment().getMemoryBudget().getLimitBytes());
-    retention = new RetentionSchedule(services);
+    retention = new RetentionSchedule(services, holds);
   }
 
   @Override
@@ -40,26 +44,23 @@ public final class SinkPlugin implements TaskPlugin {
     messenger.serve(
         ReadRequest.class,
         Permission.READ,
-        (sender, request) ->
-            callUnexpired(
-                router,
-                request.task(),
-                request.sinkName(),
-                service -> service.handleRequest(request)));
+        (sender, request) -> {
+          request.consumer().ifPresent(consumer -> requireKnownConsumer(request.task(), consumer));
+          return callUnexpired(
+              router,
+              request.task(),
+              request.sinkName(),
+              service -> service.handleRequest(request));
+        });
     messenger.serve(
         FindOffset.class, Permission.READ, (sender, request) -> findOffset(router, request));
     messenger.serve(
         TrimRequest.class,
         Permission.ADMIN,
         (sender, request) ->
-            callSinks(
-                router,
-                request.task(),
-                sinks ->
-                    sinks
-                        .getReadService(request.sinkName())
-                        .trimRecords(request)
-                        .thenApply(unused -> new TrimRequest.Response(sinks.getEpoch()))));
+            holds
+                .fetchHolds(request.task().jobId(), request.sinkName())
+                .thenCompose(table -> trimRecords(router, request, table)));
     messenger.serve(
         FindLastWrite.class,
         Permission.NODE,
@@ -71,15 +72,12 @@ public final class SinkPlugin implements TaskPlugin {
                     CompletableFuture.completedFuture(
                         new FindLastWrite.Response(sinks.findLastWriteMillis()))));
     retention.start(
-        (task, sinkName, cutoffMillis) -> {
+        (task, sinkName, expiry) -> {
           if (task.groupId() == TaskGroup.SEALED_LOGS.id()) {
             router.execute(
-                task,
-                SealedLogService.class,
-                service -> service.applyRetention(sinkName, cutoffMillis));
+                task, SealedLogService.class, service -> service.applyRetention(sinkName, expiry));
           } else {
-            router.execute(
-                task, TaskSinks.class, sinks -> sinks.applyRetention(sinkName, cutoffMillis));
+            router.execute(task, TaskSinks.class, sinks -> sinks.applyRetention(sinkName, expiry));
           }
         });
   }
@@ -116,6 +114,25 @@ public final class SinkPlugin implements TaskPlugin {
     return SectionNames.SINK_PREFIX + sinkName;
   }
 
+  private void requireKnownConsumer(TaskId task, ReadRequest.Consumer consumer) {
+    if (services.cluster().findJob(consumer.jobId()).map(JobInfo::version).orElse(0L)
+        < consumer.jobVersion()) {
+      throw TaskErrors.createUnavailableError(task, "does not know the job that reads it yet");
+    }
+  }
+
+  private CompletableFuture<TrimRequest.Response> trimRecords(
+      TaskRouter router, TrimRequest request, SinkHolds.Table table) {
+    return callSinks(
+        router,
+        request.task(),
+        sinks ->
+            sinks
+                .getReadService(request.sinkName())
+                .trimRecords(request, table)
+                .thenApply(unused -> new TrimRequest.Response(sinks.getEpoch())));
+  }
+
   private CompletableFuture<FindOffset.Response> findOffset(TaskRouter router, FindOffset request) {
     if (request.timeMillis() == FindOffset.FIRST_STORED) {
       return callUnexpired(
@@ -138,13 +155,13 @@ public final class SinkPlugin implements TaskPlugin {
       TaskId task,
       String sinkName,
       Function<SinkReadService, CompletableFuture<R>> request) {
-    long cutoffMillis = retention.getCutoffMillis(task.jobId(), sinkName);
+    Expiry expiry = retention.getExpiry(task.jobId(), sinkName);
     return callSinks(
         router,
         task,
         sinks -> {
           SinkReadService service = sinks.getReadService(sinkName);
-          service.hideExpiredRecords(cutoffMillis);
+          service.hideExpiredRecords(expiry);
           return request.apply(service);
         });
   }

@@ -8,6 +8,7 @@ import dev.gtflow.protocol.read.EncodedChunk;
 import dev.gtflow.protocol.read.FindOffset;
 import dev.gtflow.protocol.read.HistoryRun;
 import dev.gtflow.protocol.read.ReadRequest;
+import dev.gtflow.protocol.read.RecordAttributes;
 import dev.gtflow.protocol.read.TrimRequest;
 import dev.gtflow.runtime.node.TaskErrors;
 import dev.gtflow.runtime.route.OffsetWaiters;
@@ -30,6 +31,7 @@ final class SinkReadService {
   private CompletableFuture<Void> overdueUpdate = CompletableFuture.completedFuture(null);
   private boolean isTrimTimerRunning;
   private boolean isFinal;
+  private long releasedMarkMillis = RecordAttributes.NO_MARK;
   private CompletableFuture<Void> retention = CompletableFuture.completedFuture(null);
 
   SinkReadService(LogOwner owner, String sinkName, SinkPartition partition) {
@@ -37,7 +39,7 @@ final class SinkReadService {
     this.owner = owner;
     this.partition = partition;
     waiters = new OffsetWaiters(owner.getLoop());
-    partition.setCommitListener(() -> waiters.releaseUpTo(partition.getCommittedOffset()));
+    partition.setCommitListener(this::releaseWaiters);
   }
 
   /**
@@ -55,7 +57,10 @@ final class SinkReadService {
         .thenCompose(unused -> readRecords(request));
   }
 
-  CompletableFuture<Void> trimRecords(TrimRequest request) {
+  /**
+   * Deletes what no job holds even if it then fails, so that a lagging job does not stop all trims.
+   */
+  CompletableFuture<Void> trimRecords(TrimRequest request, SinkHolds.Table holds) {
     long offset =
         isFinal && request.offset() == TrimRequest.FINAL_END
             ? partition.getCommittedOffset()
@@ -64,9 +69,10 @@ final class SinkReadService {
         .thenCompose(
             unused -> {
               checkCursor(offset, request.historyId());
-              return deleteRecordsBefore(offset);
+              return deleteRecordsBefore(Math.min(offset, holds.findHeldOffset(owner.getTaskId())));
             })
-        .thenCompose(unused -> partition.getLease().awaitEarlierLeases());
+        .thenCompose(unused -> partition.getLease().awaitEarlierLeases())
+        .thenRun(() -> checkHolds(offset, holds));
   }
 
   /** Tells readers that no record will follow the committed ones. */
@@ -77,27 +83,35 @@ final class SinkReadService {
 
   /** An earlier epoch may have ended before it deleted the blocks of hidden records. */
   void scheduleCleanup() {
-    owner.getLoop().schedule(CLEANUP_DELAY_NANOS, () -> applyRetention(Long.MIN_VALUE));
+    owner.getLoop().schedule(CLEANUP_DELAY_NANOS, () -> applyRetention(Expiry.NONE));
   }
 
-  /** Deletes the records that were committed before {@code cutoffMillis}. */
-  void applyRetention(long cutoffMillis) {
-    hideExpiredRecords(cutoffMillis);
+  /** Deletes the records that have expired. */
+  void applyRetention(Expiry expiry) {
+    hideExpiredRecords(expiry);
+    long cutoffMillis = expiry.cutoffMillis();
+    long heldOffset = expiry.holds().findHeldOffset(owner.getTaskId());
     SinkHistory history = partition.getHistory();
     if (retention.isDone() && (cutoffMillis != Long.MIN_VALUE || history.getDeletedOffset() > 0)) {
       retention =
           partition.trimBlocks(
               header ->
                   header.endOffset() > history.getDeletedOffset()
-                      && !hasExpiredByHeader(header, cutoffMillis));
+                      && (header.endOffset() > heldOffset
+                          || !hasExpiredByHeader(header, cutoffMillis)));
     }
     if (!owner.isProcessing()) {
       commitHistory();
     }
   }
 
-  void hideExpiredRecords(long cutoffMillis) {
-    partition.getHistory().hideRecords(findCommittedOffset(cutoffMillis));
+  void hideExpiredRecords(Expiry expiry) {
+    long offset = findCommittedOffset(expiry.cutoffMillis());
+    if (offset > partition.getHistory().getDeletedOffset()) {
+      partition
+          .getHistory()
+          .hideRecords(Math.min(offset, expiry.holds().findHeldOffset(owner.getTaskId())));
+    }
   }
 
   CompletableFuture<FindOffset.Response> findOffset(long steadyMillis) {
@@ -124,6 +138,31 @@ final class SinkReadService {
                     chunks.isEmpty()
                         ? partition.getCommittedOffset()
                         : chunks.get(0).firstOffset()));
+  }
+
+  /** A new mark ends every wait, since only a sink with event times has marks. */
+  private void releaseWaiters() {
+    boolean hasNewMark = partition.getCommittedMarkMillis() > releasedMarkMillis;
+    releasedMarkMillis = partition.getCommittedMarkMillis();
+    waiters.releaseUpTo(hasNewMark ? Long.MAX_VALUE : partition.getCommittedOffset());
+  }
+
+  private void checkHolds(long offset, SinkHolds.Table holds) {
+    holds
+        .findHold(owner.getTaskId())
+        .filter(hold -> offset > Math.max(hold.offset(), partition.getHistory().getDeletedOffset()))
+        .ifPresent(
+            hold -> {
+              throw new RequestException(
+                  TrimRequest.RECORDS_HELD,
+                  "job \"%s\" has yet to read partition %d of sink \"%s\" from offset %d, so it was not trimmed as far as %d; flush that job, and repeat the trim"
+                      .formatted(
+                          hold.jobName(),
+                          owner.getTaskId().partition(),
+                          sinkName,
+                          hold.offset(),
+                          offset));
+            });
   }
 
   private FindOffset.Response createOffsetResponse(long offset) {
@@ -214,7 +253,12 @@ final class SinkReadService {
   private CompletableFuture<Void> waitForRecords(ReadRequest request) {
     checkCursor(request.offset(), request.historyId());
     long endOffset = partition.getCommittedOffset();
-    if (Math.max(0, request.offset()) < endOffset || request.waitMillis() <= 0 || isFinal) {
+    long knownMarkMillis =
+        request.consumer().map(ReadRequest.Consumer::knownMarkMillis).orElse(Long.MAX_VALUE);
+    if (Math.max(0, request.offset()) < endOffset
+        || request.waitMillis() <= 0
+        || isFinal
+        || partition.getCommittedMarkMillis() > knownMarkMillis) {
       return CompletableFuture.completedFuture(null);
     }
     return waiters.waitFor(endOffset + 1, Math.min(request.waitMillis(), MAX_WAIT_MILLIS));
@@ -243,7 +287,9 @@ final class SinkReadService {
         chunks,
         endOffset,
         partition.getHistory().listRuns(firstOffset, nextOffset),
-        isFinal);
+        isFinal,
+        partition.getHistory().getDeletedOffset(),
+        partition.getCommittedMarkMillis());
   }
 
   private String describeCursor(long offset) {

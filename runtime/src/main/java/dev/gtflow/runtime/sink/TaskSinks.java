@@ -77,10 +77,10 @@ final class TaskSinks implements TaskComponent {
     return sink.readService();
   }
 
-  void applyRetention(String name, long cutoffMillis) {
+  void applyRetention(String name, Expiry expiry) {
     // The epoch before an upgrade lacks the sinks that it adds.
     Optional.ofNullable(sinksByName.get(name))
-        .ifPresent(sink -> sink.readService().applyRetention(cutoffMillis));
+        .ifPresent(sink -> sink.readService().applyRetention(expiry));
   }
 
   long findLastWriteMillis() {

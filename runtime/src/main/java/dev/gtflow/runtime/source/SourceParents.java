@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Finds the tasks from which a new task of a source imports positions, bookmarks and samples. */
 public final class SourceParents {
@@ -31,13 +32,19 @@ public final class SourceParents {
   /** Returns, by source name, the tasks of earlier generations that an importing task replaces. */
   public static Map<String, NavigableMap<TaskId, HashRange>> collectGenerationParents(
       TaskContext context) {
+    return collectGenerationParents(context, source -> true);
+  }
+
+  /** Like {@link #collectGenerationParents(TaskContext)}, for the selected sources. */
+  public static Map<String, NavigableMap<TaskId, HashRange>> collectGenerationParents(
+      TaskContext context, Predicate<JobEndpoints.Endpoint> isSelected) {
     TaskId task = context.getTaskId();
     // Until the change commits, the job's own plan and endpoints are the old ones.
     JobDefinition definition = JobDefinitions.decodeDefinition(context.getJob());
     Map<String, NavigableMap<TaskId, HashRange>> parentsBySource = new LinkedHashMap<>();
     for (JobEndpoints.Endpoint source :
         JobEndpoints.describe(definition.commitReconfiguration()).sources()) {
-      if (source.hasGroup(task.groupId())) {
+      if (isSelected.test(source) && source.hasGroup(task.groupId())) {
         NavigableMap<TaskId, HashRange> parents = new TreeMap<>();
         source.generations().stream()
             .map(JobEndpoints.Generation::groupId)

@@ -135,7 +135,7 @@ public final class SourcePlugin implements TaskPlugin {
     }
     Map<String, SourceReceiver> receivers = new LinkedHashMap<>();
     for (JobEndpoints.Endpoint source : endpoints.sources()) {
-      if (source.hasGroup(context.getTaskId().groupId())) {
+      if (source.hasProducers() && source.hasGroup(context.getTaskId().groupId())) {
         receivers.put(
             source.name(),
             new SourceReceiver(
@@ -161,7 +161,8 @@ public final class SourcePlugin implements TaskPlugin {
   @Override
   public void installImport(TaskContext context) {
     SourceImports imports = new SourceImports(context, settings, archiveMemory);
-    SourceParents.collectGenerationParents(context).forEach(imports::addStoredTable);
+    SourceParents.collectGenerationParents(context, JobEndpoints.Endpoint::hasProducers)
+        .forEach(imports::addStoredTable);
     context.addComponent(imports);
   }
 

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** The queues that feed a task's operator chain, and the channels and sinks that it writes to. */
@@ -176,6 +177,11 @@ final class ChainPorts implements ChainEnvironment {
   @Override
   public SinkAnnotator getSinkAnnotator(String sinkName) {
     return sinkWriters.getOrDefault(sinkName, new MissingSink(sinkName)).getAnnotator();
+  }
+
+  @Override
+  public LongSupplier getSourceMark(String sourceName) {
+    return getSourceQueue(sourceName)::getMarkMillis;
   }
 
   /** A sink that no plugin stores, as in a task that only imports state. */

@@ -51,6 +51,9 @@ public interface InputQueue {
   /** Sets a check that each poll of the watermark awaits. False is an interruption of the input. */
   default void setPathCheck(Supplier<CompletableFuture<Boolean>> check) {}
 
+  /** States that no unprocessed or later record has an event time before {@code markMillis}. */
+  default void advanceMark(long markMillis) {}
+
   /** Returns the number of submitted bytes that are not yet processed. */
   long getQueuedBytes();
 }

@@ -19,6 +19,8 @@ final class PeerRanges {
   private final ChainPorts ports;
   private final HostPort host;
 
+  private Optional<LoadedJob> loadedCode = Optional.empty();
+
   /** By channel id. Empty while the task has no code. */
   private final Map<Integer, RecordInspector> inspectors = new HashMap<>();
 
@@ -29,7 +31,12 @@ final class PeerRanges {
     this.host = host;
   }
 
+  Optional<LoadedJob> findCode() {
+    return loadedCode;
+  }
+
   void setCode(LoadedJob code) {
+    loadedCode = Optional.of(code);
     spec.getOutboundChannels()
         .forEach(
             channel ->
@@ -37,6 +44,7 @@ final class PeerRanges {
   }
 
   void releaseCode() {
+    loadedCode = Optional.empty();
     inspectors.clear();
   }
 

@@ -32,6 +32,7 @@ final class SourceQueue implements InputQueue {
   private LongSupplier unreportedWaitNanos = () -> 0;
   private Supplier<CompletableFuture<Boolean>> pathCheck =
       () -> CompletableFuture.completedFuture(true);
+  private long markMillis = Long.MIN_VALUE;
   private long lastProgressNanos;
   private long lastStallEndNanos = Long.MIN_VALUE;
   private final LongSupplier stallThresholdNanos;
@@ -100,6 +101,15 @@ final class SourceQueue implements InputQueue {
   @Override
   public long getQueuedBytes() {
     return batches.getQueuedBytes();
+  }
+
+  @Override
+  public void advanceMark(long newMarkMillis) {
+    markMillis = Math.max(markMillis, newMarkMillis);
+  }
+
+  long getMarkMillis() {
+    return markMillis;
   }
 
   /** Records an interruption unless input can reach this queue. */

@@ -290,6 +290,11 @@ public final class Task implements TaskContext, ChannelContext {
   }
 
   @Override
+  public Optional<LoadedJob> findCode() {
+    return peers.findCode();
+  }
+
+  @Override
   public boolean isSuspended() {
     return getState() == TaskState.SUSPENDED;
   }

@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.task;
 
+import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.net.Message;
@@ -33,6 +34,9 @@ public interface TaskContext extends LogOwner {
 
   /** Returns the cluster's present feature level, at which sections are written. */
   int getFeatureLevel();
+
+  /** Returns the job's code once it is loaded, unless this epoch runs none. */
+  Optional<LoadedJob> findCode();
 
   /** Returns whether the task has stopped processing because of a failure. */
   boolean isSuspended();

@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.upgrade;
 
+import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.internal.eventtime.ProgressOperator;
 import dev.gtflow.api.internal.evolution.MigrationRules;
 import dev.gtflow.api.internal.graph.Channel;
@@ -115,7 +116,10 @@ final class KeyComparison {
         if (index < source.getValue().size()) {
           Bytes record = source.getValue().get(index);
           tracedSourceNames.add(source.getKey());
-          runStep(tracer -> tracer.traceSourceRecord(source.getKey(), record, runsOperators))
+          Schema schema = oldGraph.getStage(source.getKey()).getExternalSchema();
+          runStep(
+                  tracer ->
+                      tracer.traceSourceRecord(source.getKey(), schema, record, runsOperators))
               .forEach(this::recordStep);
         }
       }

@@ -6,8 +6,12 @@ import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Encodings;
+import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.internal.eventtime.ProgressOperator;
 import dev.gtflow.api.internal.eventtime.Report;
+import dev.gtflow.api.internal.evolution.MigrationRules;
+import dev.gtflow.api.internal.evolution.SchemaResolver;
+import dev.gtflow.api.internal.evolution.ValueConverter;
 import dev.gtflow.api.internal.graph.Channel;
 import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.graph.Stage;
@@ -91,8 +95,21 @@ final class KeyTracer {
     return deliverRecords(runsOperators);
   }
 
-  List<Arrival> traceSourceRecord(String sourceName, Bytes record, boolean runsOperators) {
-    return traceRecord(new Emission(sourceName, 0, record.toArray()), runsOperators);
+  /** A source that reads a sink may have another {@code schema} in each version. */
+  List<Arrival> traceSourceRecord(
+      String sourceName, Schema schema, Bytes record, boolean runsOperators) {
+    Stage source = graph.getStage(sourceName);
+    byte[] bytes = record.toArray();
+    if (source.keyRule().link().isPresent()) {
+      SchemaResolver resolver = new SchemaResolver(MigrationRules.NONE);
+      ValueConverter converter =
+          resolver.resolveSinkRecords(sourceName, schema, source.getExternalSchema());
+      if (!resolver.getViolations().isEmpty()) {
+        return List.of();
+      }
+      bytes = converter.convertRecord(bytes, 0, bytes.length);
+    }
+    return traceRecord(new Emission(sourceName, 0, bytes), runsOperators);
   }
 
   /** Closes the windows and fires the timers that the traced records have left. */

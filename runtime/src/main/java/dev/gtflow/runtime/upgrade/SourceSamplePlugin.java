@@ -2,6 +2,8 @@ package dev.gtflow.runtime.upgrade;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
@@ -18,6 +20,7 @@ import dev.gtflow.runtime.node.TaskErrors;
 import dev.gtflow.runtime.restore.ParentSection;
 import dev.gtflow.runtime.route.RouteService;
 import dev.gtflow.runtime.source.SourceParents;
+import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.runtime.task.TaskComponent;
 import dev.gtflow.runtime.task.TaskContext;
 import java.util.ArrayList;
@@ -132,6 +135,18 @@ public final class SourceSamplePlugin implements TaskPlugin {
   public void installImport(TaskContext context) {
     Map<String, NavigableMap<TaskId, HashRange>> parents =
         SourceParents.collectGenerationParents(context);
+    JobDefinition definition = JobDefinitions.decodeDefinition(context.getJob());
+    // A source that reads a sink may change its encoding, and then starts a new sample.
+    for (Stage source : definition.commitReconfiguration().plan().graph().listLinkedSources()) {
+      if (definition
+          .plan()
+          .graph()
+          .findStage(source.name())
+          .filter(old -> !old.getExternalSchema().equals(source.getExternalSchema()))
+          .isPresent()) {
+        parents.replace(source.name(), new TreeMap<>());
+      }
+    }
     TaskSamples samples =
         new TaskSamples(context, sourceName -> requireNonNull(parents.get(sourceName)));
     parents.keySet().forEach(samples::addSample);

@@ -46,6 +46,7 @@ import dev.gtflow.runtime.host.TaskHost;
 import dev.gtflow.runtime.host.TaskPlugin;
 import dev.gtflow.runtime.host.TaskRouter;
 import dev.gtflow.runtime.node.NodeServices;
+import dev.gtflow.runtime.sink.SinkHolds;
 import dev.gtflow.runtime.sink.SinkPlugin;
 import dev.gtflow.runtime.sink.SinkSettings;
 import dev.gtflow.runtime.source.SourcePlugin;
@@ -377,7 +378,10 @@ public final class CopyJobCluster {
         Stream.of(
                 new SourcePlugin(services, SOURCE_SETTINGS),
                 new SinkPlugin(
-                    services, SINK_SETTINGS, (jobId, groupId, step) -> new CompletableFuture<>()),
+                    services,
+                    SINK_SETTINGS,
+                    (jobId, groupId, step) -> new CompletableFuture<>(),
+                    SinkHolds.NONE),
                 new ImportMonitor())
             .map(pluginDecorator)
             .toList();

@@ -65,7 +65,9 @@ class ReaderProtocolTest {
         cluster.await(
             TaskCall.start(routes, request.task(), request, ReadRequest.Response.class, 0));
 
-    assertThat(response).isEqualTo(new ReadRequest.Response(1, List.of(), 2_000, List.of(), false));
+    assertThat(response)
+        .isEqualTo(
+            new ReadRequest.Response(1, List.of(), 2_000, List.of(), false, 0, Long.MIN_VALUE));
   }
 
   @Test

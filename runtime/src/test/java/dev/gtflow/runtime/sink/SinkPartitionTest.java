@@ -167,7 +167,7 @@ class SinkPartitionTest {
           owner.addHash(-offset);
         }
         if (epoch > 1) {
-          owner.addTime(1000 + offset % 7);
+          owner.setTime(1000 + offset % 7);
           owner.advanceMark(offset);
         }
         writeRecords(owner, offset, offset + 1);

@@ -2,6 +2,7 @@ package dev.gtflow.server.access;
 
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.internal.graph.KeyExtractor;
+import dev.gtflow.api.internal.graph.SinkLink;
 import dev.gtflow.api.internal.graph.SourceKeyRule;
 import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.DiskUsage;
@@ -40,6 +41,13 @@ public record Caller(Principal principal, Optional<TokenScope> scope) {
             case READ_STATE -> "reading the state of stage \"" + target + "\" of this job";
             case MANAGE -> "managing this job";
           });
+    }
+  }
+
+  /** Requires that the token may read the sink that a job of its own is to read. */
+  public void requireSinkAccess(SinkLink link) {
+    if (!allows(each -> each.allows(Access.READ, link.jobName(), link.sinkName()))) {
+      throw createRefusal("reading " + link);
     }
   }
 

@@ -16,6 +16,7 @@ import dev.gtflow.protocol.admin.RepartitionJob;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.admin.UpgradeJob;
 import dev.gtflow.protocol.admin.UploadChunk;
+import dev.gtflow.protocol.auth.Authenticator;
 import dev.gtflow.protocol.backup.BackupMessages;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
@@ -26,6 +27,7 @@ import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.runtime.host.TaskHost;
+import dev.gtflow.server.access.Caller;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -44,8 +46,14 @@ public final class AdminService {
     CompletableFuture<?> startOperation(O request, BooleanSupplier isActive);
   }
 
+  /** Like {@link Starter}, for an operation that checks more of a scoped token than its message. */
+  private interface CallerStarter<O> {
+    CompletableFuture<?> startOperation(O request, Caller caller, BooleanSupplier isActive);
+  }
+
   private final AdminContext context;
   private final TaskHost taskHost;
+  private final Authenticator authenticator;
   private final Messenger messenger;
   private final EventLoop loop;
   private final UploadTable uploads;
@@ -55,7 +63,8 @@ public final class AdminService {
   /** The operations that have advanced since their last poll. */
   private final ExpiringTable<Boolean> advancingOperations;
 
-  public AdminService(AdminContext context, TaskHost taskHost) {
+  public AdminService(AdminContext context, TaskHost taskHost, Authenticator authenticator) {
+    this.authenticator = authenticator;
     this.context = context;
     this.taskHost = taskHost;
     messenger = context.services().messenger();
@@ -86,16 +95,18 @@ public final class AdminService {
     serveOperation(
         DeployJob.class,
         Permission.ADMIN,
-        (request, isActive) ->
-            new Deployment(context, request, uploads.getJar(request.operationId()), isActive)
+        (request, caller, isActive) ->
+            new Deployment(
+                    context, request, caller, uploads.getJar(request.operationId()), isActive)
                 .start());
     serveOperation(
         UpgradeJob.class,
         Permission.ADMIN,
-        (request, isActive) ->
+        (request, caller, isActive) ->
             new Upgrade(
                     context,
                     request,
+                    caller,
                     request.hasJar()
                         ? Optional.of(uploads.getJar(request.operationId()))
                         : Optional.empty(),
@@ -108,7 +119,10 @@ public final class AdminService {
         Permission.ADMIN,
         (request, isActive) -> context.control().getNodeCatalog().finalizeUpgrade());
     serveOperation(ChangeNode.class, Permission.ADMIN, this::changeNode);
-    serveOperation(FlushJob.class, Permission.ANY, this::flushJob);
+    serveOperation(
+        FlushJob.class,
+        Permission.ANY,
+        (FlushJob request, BooleanSupplier isActive) -> flushJob(request.name(), isActive));
     serveOperation(
         RepartitionJob.class,
         Permission.ADMIN,
@@ -121,8 +135,10 @@ public final class AdminService {
     messenger.serve(
         BackupMessages.BeginRestore.class,
         Permission.ADMIN,
-        (peer, request) ->
-            refreshView().thenCompose(refreshed -> restoration.beginRestore(request)));
+        (peer, request) -> {
+          Caller caller = Caller.of(messenger.getInboundPrincipal(), authenticator);
+          return refreshView().thenCompose(refreshed -> restoration.beginRestore(request, caller));
+        });
     serveOperation(
         BackupMessages.FinishRestore.class, Permission.ADMIN, restoration::finishRestore);
     new ReconfigurationDriver(context).start();
@@ -131,11 +147,21 @@ public final class AdminService {
 
   private <O extends Operation> void serveOperation(
       Class<O> type, Permission required, Starter<O> starter) {
+    serveOperation(
+        type,
+        required,
+        (O request, Caller caller, BooleanSupplier isActive) ->
+            starter.startOperation(request, isActive));
+  }
+
+  private <O extends Operation> void serveOperation(
+      Class<O> type, Permission required, CallerStarter<O> starter) {
     messenger.serve(
         type,
         required,
         (peer, request) -> {
           requireController();
+          Caller caller = Caller.of(messenger.getInboundPrincipal(), authenticator);
           long id = request.operationId();
           requireReachableOwners(id);
           return awaitProgress(
@@ -147,7 +173,9 @@ public final class AdminService {
                           .thenCompose(
                               refreshed ->
                                   starter.startOperation(
-                                      request, () -> operations.findValue(id).isPresent()))));
+                                      request,
+                                      caller,
+                                      () -> operations.findValue(id).isPresent()))));
         });
   }
 
@@ -242,14 +270,17 @@ public final class AdminService {
     };
   }
 
-  private CompletableFuture<Void> flushJob(FlushJob request, BooleanSupplier isActive) {
+  private CompletableFuture<Void> flushJob(String name, BooleanSupplier isActive) {
     return Retries.retryWhile(
         loop,
         isActive,
         () -> {
-          JobInfo job = context.getJob(request.name());
+          JobInfo job = context.getJob(name);
           return switch (job.state()) {
-            case RUNNING -> flushVersion(job);
+            case RUNNING ->
+                new LinkGuard(context)
+                    .catchUp(job, isActive, upstream -> flushJob(upstream.name(), isActive))
+                    .thenCompose(caughtUp -> flushVersion(job));
             case STOPPED ->
                 throw new RequestException(
                     AdminErrors.INVALID_REQUEST,

@@ -3,6 +3,7 @@ package dev.gtflow.server.admin;
 import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.LinkedJob;
 import dev.gtflow.api.internal.plan.PlanOptions;
 import dev.gtflow.api.internal.plan.Planner;
 import dev.gtflow.api.internal.plan.SinkClock;
@@ -20,6 +21,7 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.spec.JobDefinitions;
+import dev.gtflow.server.access.Caller;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,10 +41,13 @@ final class Deployment {
 
   private final AdminContext context;
   private final DeployJob request;
+  private final Caller caller;
   private final Bytes jar;
   private final BooleanSupplier isActive;
 
-  Deployment(AdminContext context, DeployJob request, Bytes jar, BooleanSupplier isActive) {
+  Deployment(
+      AdminContext context, DeployJob request, Caller caller, Bytes jar, BooleanSupplier isActive) {
+    this.caller = caller;
     this.context = context;
     this.request = request;
     this.jar = jar;
@@ -112,6 +117,7 @@ final class Deployment {
                     options.isFusionEnabled(),
                     0)
                 .withAutomatic(options.hasAutomaticPartitions()));
+    LinkGuard.requireReadAccess(caller, plan);
     checkRetention(plan, options.retentionMillis());
     Latencies.checkMillis(options.latencyMillis());
     TaskLimit.checkDefinitionSize(plan, List.of(), options.parameters(), JobCatalog.JOB_CONFLICT);
@@ -128,6 +134,7 @@ final class Deployment {
       return CompletableFuture.completedFuture(job);
     }
     context.requireNoJobDeletedSince(request.minJobId());
+    new LinkGuard(context).checkChange(request.name(), LinkedJob.of(plan));
     int addedArtifactCount = job == null ? 1 : 0;
     TaskLimit.checkAddedTasks(
         context.getCluster(), plan.countTasks() + countRelays() + addedArtifactCount);

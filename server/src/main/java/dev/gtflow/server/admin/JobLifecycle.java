@@ -29,7 +29,9 @@ final class JobLifecycle {
     if (request.action() == ChangeJob.Action.DELETE) {
       return request.job().equals(FindJob.JobVersion.ofUnfinishedRestore(jobId))
           ? new JobRestoration(context).abandonRestore(request, isActive)
-          : context.getJobCatalog().deleteJob(jobId);
+          : new LinkGuard(context)
+              .checkDeletion(jobId, isActive)
+              .thenCompose(checked -> context.getJobCatalog().deleteJob(jobId));
     }
     if (request.action() == ChangeJob.Action.ABORT) {
       return context

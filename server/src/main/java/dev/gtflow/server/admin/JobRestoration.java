@@ -2,6 +2,7 @@ package dev.gtflow.server.admin;
 
 import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.api.internal.plan.JobOrigin;
+import dev.gtflow.api.internal.plan.LinkedJob;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.Names;
@@ -12,6 +13,7 @@ import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.runtime.spec.JobDefinitions;
+import dev.gtflow.server.access.Caller;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -38,9 +40,10 @@ final class JobRestoration {
   }
 
   /** Fails transiently if it loses a race. */
-  CompletableFuture<BackupMessages.RestoredJob> beginRestore(BackupMessages.BeginRestore request) {
+  CompletableFuture<BackupMessages.RestoredJob> beginRestore(
+      BackupMessages.BeginRestore request, Caller caller) {
     return context
-        .retryConflicts(() -> false, () -> reserveName(request))
+        .retryConflicts(() -> false, () -> reserveName(request, caller))
         .thenApply(job -> new BackupMessages.RestoredJob(job.id()));
   }
 
@@ -95,7 +98,8 @@ final class JobRestoration {
             job.withContent(job.state(), job.groups(), context.encodeDefinition(marked)), false);
   }
 
-  private CompletableFuture<JobInfo> reserveName(BackupMessages.BeginRestore request) {
+  private CompletableFuture<JobInfo> reserveName(
+      BackupMessages.BeginRestore request, Caller caller) {
     JobInfo original = request.cut().job();
     JobDefinition definition;
     try {
@@ -112,8 +116,10 @@ final class JobRestoration {
           AdminErrors.INVALID_REQUEST,
           "the backup needs a newer format than this cluster writes; run \"gtflow cluster finalize\" first");
     }
+    LinkGuard.requireReadAccess(caller, definition.plan());
     JobInfo job = context.getCluster().findJob(request.name()).orElse(null);
     if (job == null) {
+      new LinkGuard(context).checkChange(request.name(), LinkedJob.of(definition));
       context.requireNoJobDeletedSince(request.minJobId());
       TaskLimit.checkAddedTasks(context.getCluster(), original.listTasks().size());
       return context

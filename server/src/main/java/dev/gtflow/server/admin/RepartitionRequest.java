@@ -1,5 +1,6 @@
 package dev.gtflow.server.admin;
 
+import dev.gtflow.api.internal.evolution.MigrationRules;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.api.internal.plan.TaskLayouts;
@@ -63,6 +64,7 @@ final class RepartitionRequest {
     if (plan.isEmpty()) {
       return CompletableFuture.completedFuture(job);
     }
+    new LinkGuard(context).checkChange(job, plan.get(), MigrationRules.NONE);
     TaskLimit.checkPlanChange(context.getCluster(), definition.plan(), plan.get());
     TaskLimit.checkStateSizes(context.getCluster(), job, definition.plan(), plan.get());
     Optional<ExecutionPlan> resized =

@@ -22,6 +22,7 @@ import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.runtime.upgrade.CodeChange;
+import dev.gtflow.server.access.Caller;
 import dev.gtflow.server.artifact.JobBuilder;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,7 @@ final class Upgrade {
 
   private final AdminContext context;
   private final UpgradeJob request;
+  private final Caller caller;
   private final UpgradeOptions options;
   private final Optional<Bytes> uploadedJar;
   private final BooleanSupplier isActive;
@@ -57,12 +59,14 @@ final class Upgrade {
   Upgrade(
       AdminContext context,
       UpgradeJob request,
+      Caller caller,
       Optional<Bytes> uploadedJar,
       BooleanSupplier isActive,
       Runnable progressListener) {
     this.progressListener = progressListener;
     this.context = context;
     this.request = request;
+    this.caller = caller;
     this.uploadedJar = uploadedJar;
     this.isActive = isActive;
     options = request.options();
@@ -175,12 +179,22 @@ final class Upgrade {
         .thenCompose(
             built -> {
               UpgradePlanner.Result plan = built.getValue();
+              LinkGuard.requireReadAccess(caller, plan.plan());
+              checkLinks(plan);
               TaskLimit.checkPlanChange(context.getCluster(), oldDefinition.plan(), plan.plan());
 
               return checkLosses(plan.losses())
                   .thenCompose(checked -> findConflicts(built.getKey(), jar, isOldJar))
                   .thenApply(conflicts -> new CheckedCode(plan, conflicts));
             });
+  }
+
+  private void checkLinks(UpgradePlanner.Result plan) {
+    new LinkGuard(context)
+        .checkChange(
+            context.getJob(request.job()),
+            plan.plan(),
+            plan.migration().map(Migration::rules).orElse(MigrationRules.NONE));
   }
 
   private CompletableFuture<List<StateConflict>> findConflicts(
@@ -347,6 +361,8 @@ final class Upgrade {
   private CompletableFuture<JobInfo> beginChange(
       JobInfo job, CheckedCode code, JobDefinition.Artifact artifact) {
     UpgradePlanner.Result plan = code.plan();
+    // Another job may have changed since the jar was checked.
+    checkLinks(plan);
     boolean mustDrain =
         plan.migration().isPresent() || changesRecords(artifact.equals(oldDefinition.artifact()));
     var upgrade =

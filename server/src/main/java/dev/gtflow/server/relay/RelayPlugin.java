@@ -122,6 +122,9 @@ public final class RelayPlugin implements TaskPlugin {
     Map<String, HttpProducerTable> tables = new LinkedHashMap<>();
     for (JobEndpoints.Endpoint source :
         RouteService.describeEndpoints(context.getJob()).sources()) {
+      if (!source.hasProducers()) {
+        continue;
+      }
       JobDefinition definition = JobDefinitions.decodeDefinition(context.getJob());
       String sectionSuffix = definition.getRelaySectionSuffix(source.name());
       boolean reusesSections = definition.listSourcesWithReusedSections().contains(source.name());

@@ -25,6 +25,11 @@ public record JobGraph(List<Stage> stages, List<Channel> channels) {
                         + stages.stream().map(Stage::name).toList()));
   }
 
+  /** Returns the sources that read the sink of another job. */
+  public List<Stage> listLinkedSources() {
+    return stages.stream().filter(stage -> stage.keyRule().link().isPresent()).toList();
+  }
+
   public List<Channel> getChannelsInto(String stageName) {
     return channels.stream().filter(channel -> channel.toStage().equals(stageName)).toList();
   }

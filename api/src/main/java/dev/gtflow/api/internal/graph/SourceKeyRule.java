@@ -18,9 +18,14 @@ import java.util.OptionalInt;
  * @param fieldIndex for DELIMITED_FIELD and DECODED_FIELD, the zero-based index of the key field;
  *     for INPUT_PARTITION, the number of partitions
  * @param format the syntax and fields of a source of JSON or CSV, with or without a key
+ * @param link the sink that the source reads in place of producers
  */
 public record SourceKeyRule(
-    Kind kind, int delimiter, int fieldIndex, @Since(2) Optional<SourceFormat> format) {
+    Kind kind,
+    int delimiter,
+    int fieldIndex,
+    @Since(2) Optional<SourceFormat> format,
+    @Since(4) Optional<SinkLink> link) {
   public static final SourceKeyRule NONE = new SourceKeyRule(Kind.NONE, 0, 0);
   public static final SourceKeyRule PRODUCER_SUPPLIED =
       new SourceKeyRule(Kind.PRODUCER_SUPPLIED, 0, 0);
@@ -54,6 +59,10 @@ public record SourceKeyRule(
 
   public SourceKeyRule(Kind kind, int delimiter, int fieldIndex) {
     this(kind, delimiter, fieldIndex, Optional.empty());
+  }
+
+  public SourceKeyRule(Kind kind, int delimiter, int fieldIndex, Optional<SourceFormat> format) {
+    this(kind, delimiter, fieldIndex, format, Optional.empty());
   }
 
   public static SourceKeyRule ofField(char delimiter, int fieldIndex) {
@@ -120,7 +129,9 @@ public record SourceKeyRule(
             yield "field \"" + field.name() + "\"" + describeAnnotations(field);
           }
         };
-    return key + format.map(lines -> " in " + lines.describeLayout()).orElse("");
+    return key
+        + format.map(lines -> " in " + lines.describeLayout()).orElse("")
+        + link.map(sink -> (sink.isComplete() ? " in the events of " : " in ") + sink).orElse("");
   }
 
   private static BinaryRecord decodeBinaryRecord(Text record) {

@@ -46,10 +46,34 @@ public record Stage(
   public Schema getExternalSchema() {
     return switch (kind) {
       case SOURCE -> outputs.get(0).element();
-      case SINK -> inputs.get(0).requiredType().element();
+      case SINK -> getValueSchema();
       default ->
           throw new IllegalStateException("stage \"" + name + "\" is neither a source nor a sink");
     };
+  }
+
+  /** Returns the schema of a source's or sink's records, without any event time. */
+  public Schema getValueSchema() {
+    Schema element =
+        kind == StageKind.SINK ? inputs.get(0).requiredType().element() : outputs.get(0).element();
+    return isCompleteEndpoint() ? element.fields().get(1).schema() : element;
+  }
+
+  /** Returns whether this is a sink that stores marks, or a source that reads them. */
+  public boolean isCompleteEndpoint() {
+    return kind == StageKind.SINK
+        ? inputs.get(0).requiredType().isComplete()
+        : keyRule.link().filter(SinkLink::isComplete).isPresent();
+  }
+
+  /** Returns whether marks enter the job at this stage. */
+  public boolean startsMarks() {
+    return kind == StageKind.PROGRESS || (kind == StageKind.SOURCE && isCompleteEndpoint());
+  }
+
+  /** Returns the sink that this source reads. It must read one. */
+  public SinkLink getLink() {
+    return keyRule.link().orElseThrow();
   }
 
   boolean implementsStage(Stage deployed) {

@@ -21,8 +21,12 @@ public final class TypeChecker {
   private final LineageChecker lineageChecker;
 
   private TypeChecker(JobGraph graph) {
+    this(graph, StructureChecker.findViolations(graph));
+  }
+
+  private TypeChecker(JobGraph graph, List<String> structureViolations) {
     this.graph = graph;
-    this.violations = new ArrayList<>(StructureChecker.findViolations(graph));
+    this.violations = new ArrayList<>(structureViolations);
     lineageChecker = new LineageChecker(graph);
     if (violations.isEmpty()) {
       TopologicalOrder.sortStages(graph).forEach(this::checkStage);
@@ -45,12 +49,7 @@ public final class TypeChecker {
 
   /** Returns every violation. A deployed job has some if an earlier release accepted it. */
   public static List<String> findViolations(JobGraph graph) {
-    TypeChecker checker = new TypeChecker(graph);
-    List<String> violations =
-        new ArrayList<>(
-            checker.violations.isEmpty()
-                ? checker.lineageChecker.getViolations()
-                : checker.violations);
+    List<String> violations = new ArrayList<>(new TypeChecker(graph).getViolations());
     violations.addAll(TypedSources.findViolations(graph));
     return violations;
   }
@@ -58,6 +57,15 @@ public final class TypeChecker {
   /** Returns whether the order of a stage's records depends on timing. */
   public static boolean hasArrivalOrder(JobGraph graph, String stageName) {
     return new TypeChecker(graph).lineageChecker.hasArrivalOrder(stageName);
+  }
+
+  /** Like {@link #findViolations}, for a graph without loose ends and cycles, of any size. */
+  static List<String> findTypeViolations(JobGraph graph) {
+    return new TypeChecker(graph, List.of()).getViolations();
+  }
+
+  private List<String> getViolations() {
+    return violations.isEmpty() ? lineageChecker.getViolations() : violations;
   }
 
   private void checkStage(Stage stage) {

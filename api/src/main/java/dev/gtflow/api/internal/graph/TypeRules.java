@@ -16,7 +16,7 @@ public final class TypeRules {
                 || stage.kind().usesEventTime())
             && inputTypes.stream().allMatch(ChannelType::isComplete);
     return inferOutputType(stage, inputTypes, stage.outputs().get(outputIndex).element())
-        .withCompleteness(outputIndex == 0 && (passesMarks || stage.kind() == StageKind.PROGRESS));
+        .withCompleteness(outputIndex == 0 && (passesMarks || stage.startsMarks()));
   }
 
   /** Returns the ordering and delivery that all outputs of {@code stage} share. */

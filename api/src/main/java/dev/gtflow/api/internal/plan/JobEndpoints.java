@@ -48,6 +48,11 @@ public record JobEndpoints(
       return generations.stream().anyMatch(generation -> generation.groupId() == groupId);
     }
 
+    /** Returns false for a source that reads the sink of another job. */
+    public boolean hasProducers() {
+      return keyRule.link().isEmpty();
+    }
+
     /** Returns whether this source takes text and finds its keys itself. */
     public boolean acceptsLines() {
       return schema.kind() == Schema.Kind.STRING

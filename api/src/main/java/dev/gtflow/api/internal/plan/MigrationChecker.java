@@ -90,8 +90,9 @@ public final class MigrationChecker {
         oldStage.keyRule().describeRouting(),
         newStage.keyRule().describeRouting());
     if (oldStage.kind() == StageKind.SOURCE && newStage.kind() == StageKind.SOURCE) {
-      // Producers may repeat records in the old encoding.
-      if (!oldStage.getExternalSchema().equals(newStage.getExternalSchema())) {
+      // Producers may repeat records in the old encoding. A sink's are converted as they are read.
+      if (oldStage.keyRule().link().isEmpty()
+          && !oldStage.getExternalSchema().equals(newStage.getExternalSchema())) {
         checkEncoding(
             "the schema of " + subject, oldStage.getExternalSchema(), newStage.getExternalSchema());
       }

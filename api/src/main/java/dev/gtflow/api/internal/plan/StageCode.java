@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param inputCodecs by input index
  * @param outputCodecs by output index
  * @param keyCodec null unless the stage is keyed
- * @param keySelectors by input index; empty unless the stage is keyed
+ * @param keySelectors by input index; empty unless the stage is keyed. A keyed source that reads a
+ *     sink has one
  * @param operatorFactory null for sources and sinks. It returns a OneInputOperator or a
  *     TwoInputOperator, by input count. Unkeyed stages use only the StageContext methods.
  */

@@ -11,6 +11,7 @@ import dev.gtflow.connectors.common.SinkCommand;
 import dev.gtflow.connectors.common.SinkPosition;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.read.TrimRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -110,10 +111,21 @@ final class IcebergSinkCommand extends SinkCommand {
     }
   }
 
+  /** A later commit deletes the records that another job has yet to read. */
+  private void trimSink(GtflowClient client, Cursor cursor) {
+    try {
+      client.trimSink(jobName, sinkName, cursor);
+    } catch (RequestException e) {
+      if (!e.getCode().equals(TrimRequest.RECORDS_HELD)) {
+        throw e;
+      }
+    }
+  }
+
   private void appendRecords(
       GtflowClient client, TableWriter writer, Schema schema, int migrationCount) {
     Consumer<Cursor> commitListener =
-        isTrimming ? cursor -> client.trimSink(jobName, sinkName, cursor) : cursor -> {};
+        isTrimming ? cursor -> trimSink(client, cursor) : cursor -> {};
     writer.findCursor().ifPresent(commitListener);
     try (CommitPipeline pipeline =
         new CommitPipeline(writer, Duration.ofSeconds(commitSeconds), commitListener)) {

@@ -133,7 +133,7 @@ public final class InvoicingJob implements Job {
     charges
         .keyBy(CUSTOMER, Charge::customer)
         .aggregateWindows("monthly", EventWindows.ofMonths(TIME_ZONE), total)
-        .writeTo("invoices", Guarantee.orderedBy(CUSTOMER).exactlyOnce());
+        .writeEventsTo("invoices", CUSTOMER);
   }
 
   /** Reads JSON lines from named gateways, or Protobuf from a topic that is keyed by truck. */
