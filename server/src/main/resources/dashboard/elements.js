@@ -1,10 +1,6 @@
-// Builds DOM nodes. Strings become text nodes, so names and stall causes are never parsed as markup.
+// Builds DOM nodes. Strings become text nodes, so names, keys and records are never parsed as markup.
 
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
-const COMPACT_NUMBER = new Intl.NumberFormat("en", {
-  notation: "compact",
-  maximumSignificantDigits: 3,
-});
 
 function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
@@ -12,6 +8,10 @@ function fillElement(element, attributes, children) {
   }
   element.append(...children.flat());
   return element;
+}
+
+export function getElement(id) {
+  return document.getElementById(id);
 }
 
 export function createElement(tag, attributes, ...children) {
@@ -22,21 +22,47 @@ export function createSvgElement(tag, attributes, ...children) {
   return fillElement(document.createElementNS(SVG_NAMESPACE, tag), attributes, children);
 }
 
-export function createTable(headings, rows) {
-  const createRow = (cellTag, cells) =>
-    createElement(
-      "tr",
-      {},
-      cells.map((cell) => createElement(cellTag, {}, cell)),
-    );
+/** Keeps the children that are unchanged, and so their focus and text selection. */
+export function updateChildren(parent, ...children) {
+  const nodes = children.flat().map((child) => (child instanceof Node ? child : new Text(child)));
+  nodes.forEach((node, index) => {
+    const previous = parent.childNodes[index];
+    if (!previous) {
+      parent.append(node);
+    } else if (!previous.isEqualNode(node)) {
+      previous.replaceWith(node);
+    }
+  });
+  while (parent.childNodes.length > nodes.length) {
+    parent.lastChild.remove();
+  }
+}
+
+export function createBadge(state, text = state) {
+  return createElement("span", { class: `badge ${state}` }, text);
+}
+
+export function createNote(...children) {
+  return createElement("p", { class: "note" }, ...children);
+}
+
+/** `severity` is "error" or "warning". */
+export function createAlert(severity, title, ...paragraphs) {
   return createElement(
-    "table",
-    {},
-    createRow("th", headings),
-    rows.map((row) => createRow("td", row)),
+    "div",
+    { class: `alert ${severity}` },
+    createElement("strong", {}, title),
+    paragraphs.map((paragraph) => createElement("p", {}, paragraph)),
   );
 }
 
-export function formatCount(count) {
-  return COMPACT_NUMBER.format(Math.round(count));
+/** Draws `segments` of `{ name, permille }` side by side. */
+export function createBar(segments) {
+  const parts = segments.map(({ name, permille }) => {
+    const part = createElement("span", { class: `activity-${name}` });
+    // The content security policy refuses a style attribute, but not this property.
+    part.style.width = `${permille / 10}%`;
+    return part;
+  });
+  return createElement("span", { class: "bar", "aria-hidden": "true" }, parts);
 }

@@ -1,6 +1,6 @@
 // Draws a job's stages from top to bottom, with each channel's type on its edge.
 
-import { createSvgElement, formatCount } from "./elements.js";
+import { createSvgElement } from "./elements.js";
 
 const BOX_WIDTH = 176;
 const BOX_HEIGHT = 44;
@@ -86,26 +86,24 @@ function drawChannel(channel, source, lane) {
   );
 }
 
-function drawStage(stage, box, group) {
+function drawStage(stage, box, isBottleneck) {
   const width = BOX_WIDTH + (box.span - 1) * COLUMN_WIDTH;
   const [x, y] = [getX(box.center), box.row * ROW_HEIGHT];
   const cornerRadius = ["source", "sink"].includes(stage.kind) ? BOX_HEIGHT / 2 : 6;
   return createSvgElement(
     "g",
-    { class: `stage ${getColorClass(stage.group)} ${group.stallCause ? "stalled" : ""}` },
-    createSvgElement("title", {}, group.stallCause ?? stage.kind),
+    { class: `stage ${getColorClass(stage.group)} ${isBottleneck ? "bottleneck" : ""}` },
     createSvgElement("rect", { x: x - width / 2, y, width, height: BOX_HEIGHT, rx: cornerRadius }),
     createSvgElement("text", { class: "name", x, y: y + 19 }, stage.name),
     createSvgElement(
       "text",
       { x, y: y + 35 },
-      `×${stage.partitionCount} · ${group.stallCause ? "stalled" : stage.kind}`,
+      `×${stage.partitionCount} · ${isBottleneck ? "bottleneck" : stage.kind}`,
     ),
   );
 }
 
-/** `groups` maps each task group to its stall cause. */
-export function drawGraph(job, groups) {
+export function drawGraph(job) {
   const { boxes, lanes, rowCount, columnCount } = computeLayout(job);
   const width = columnCount * COLUMN_WIDTH;
   const height = (rowCount - 1) * ROW_HEIGHT + BOX_HEIGHT + 4;
@@ -121,7 +119,7 @@ export function drawGraph(job, groups) {
       drawChannel(channel, boxes.get(channel.from), lanes.get(channel)),
     ),
     job.stages.map((stage) =>
-      drawStage(stage, boxes.get(stage.name), groups.get(stage.group) ?? {}),
+      drawStage(stage, boxes.get(stage.name), stage.name === job.bottleneck?.stage),
     ),
   );
 }

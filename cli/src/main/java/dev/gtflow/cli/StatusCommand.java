@@ -2,6 +2,8 @@ package dev.gtflow.cli;
 
 import dev.gtflow.cli.options.ClientOptions;
 import dev.gtflow.client.admin.AdminClient;
+import dev.gtflow.protocol.admin.Activity;
+import dev.gtflow.protocol.admin.Bottleneck;
 import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.DiskUsage;
 import dev.gtflow.protocol.admin.JobSummary;
@@ -9,14 +11,18 @@ import dev.gtflow.protocol.admin.Latencies;
 import dev.gtflow.protocol.admin.Partitioning;
 import dev.gtflow.protocol.admin.StageState;
 import dev.gtflow.protocol.admin.TaskSummary;
+import dev.gtflow.protocol.admin.TimeShares;
 import dev.gtflow.server.http.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -26,9 +32,10 @@ import picocli.CommandLine.Spec;
 /** Prints the cluster's status as tables or JSON. */
 @Command(
     name = "status",
-    description = "Prints the nodes, jobs and tasks, their lag, and the cause of any stall.")
+    description = "Prints the nodes, jobs and tasks, their lag, and any bottleneck or stall.")
 final class StatusCommand implements Callable<Integer> {
   private static final long MIN_SHOWN_STATE_BYTES = 1 << 20;
+  private static final int MIN_SHOWN_PERMILLE = 100;
   private static final int MAX_FAILOVER_COUNT = 5;
   private static final Duration MAX_FAILOVER_AGE = Duration.ofMinutes(10);
 
@@ -105,11 +112,21 @@ final class StatusCommand implements Callable<Integer> {
         .forEach(progress -> output.println(TextTable.sanitizeText(progress.toString())));
     job.laggingProducers()
         .forEach(producer -> output.println(TextTable.sanitizeText(producer.describeLag())));
+    if (job.bottleneck() != null) {
+      Bottleneck bottleneck = job.bottleneck();
+      output.printf(
+          "Bottleneck: stage \"%s\" (%s). %s.%n  %s.%n",
+          bottleneck.stage(),
+          bottleneck.cause(),
+          TextTable.sanitizeText(bottleneck.description()),
+          bottleneck.remedy());
+    }
     if (job.stallCause() != null) {
       output.println("Stalled by " + TextTable.sanitizeText(job.stallCause()));
     }
     TextTable table =
-        new TextTable("TASK", "NODE", "EPOCH", "STATE", "RECORDS", "BACKLOG", "LAG", "STALL");
+        new TextTable(
+            "TASK", "NODE", "EPOCH", "STATE", "RECORDS", "BACKLOG", "LAG", "TIME", "STALL");
     for (TaskSummary task : job.tasks()) {
       table.addRow(
           task.name(),
@@ -119,12 +136,27 @@ final class StatusCommand implements Callable<Integer> {
           task.processedRecordCount(),
           (task.queuedInputBytes() + task.retainedOutputBytes()) / 1024 + " KiB",
           task.lagMillis() + " ms",
+          describeTime(task.time()),
           Objects.toString(task.stallCause(), ""));
     }
     table.printRows(output);
     if (job.keyedState().stream().anyMatch(state -> state.storedBytes() >= MIN_SHOWN_STATE_BYTES)) {
       printKeyedState(job.keyedState(), output);
     }
+  }
+
+  /** Lists the largest shares, as in {@code compute 71%, idle 24%}. */
+  private static String describeTime(TimeShares time) {
+    return Stream.of(Activity.values())
+        .filter(activity -> time.getPermille(activity) >= MIN_SHOWN_PERMILLE)
+        .sorted(Comparator.comparingInt(time::getPermille).reversed())
+        .map(
+            activity ->
+                "%s %d%%"
+                    .formatted(
+                        activity.name().toLowerCase(Locale.ROOT),
+                        (time.getPermille(activity) + 5) / 10))
+        .collect(Collectors.joining(", "));
   }
 
   private static void printPartitioning(

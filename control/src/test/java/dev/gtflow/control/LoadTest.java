@@ -10,6 +10,7 @@ import dev.gtflow.protocol.cluster.TaskLoad;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -46,6 +47,23 @@ class LoadTest {
     reportLoads(cluster, owner -> createLoad(owner, 300, 100, 0));
     cluster.simulator.runFor(Duration.ofSeconds(140));
     assertThat(cluster.listTaskCounts()).containsOnly(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, network", "60, memory: the garbage collector paused it"})
+  void lateNodeIsSlowForItsCollectorIfThatPausesIt(int pausePercent, String expectedCause) {
+    TestNode slow = cluster.listFollowers().get(0);
+    reportLoads(
+        cluster, owner -> createLoad(owner, owner.nodeId().equals(slow.id) ? 3000 : 300, 100, 0));
+    Map<String, String> causes = Map.of();
+
+    for (int step = 0; step < 600 && causes.isEmpty(); step++) {
+      slow.getProcess().addCollectorPause(Duration.ofMillis(pausePercent));
+      cluster.simulator.runFor(Duration.ofMillis(100));
+      causes = cluster.getLeader().getView().getSlowNodes();
+    }
+
+    assertThat(causes.get(slow.id)).startsWith(expectedCause);
   }
 
   @Test

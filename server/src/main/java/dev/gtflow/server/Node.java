@@ -6,6 +6,7 @@ import dev.gtflow.control.time.ClockService;
 import dev.gtflow.protocol.admin.AccessState;
 import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.Partitioning;
+import dev.gtflow.protocol.admin.StageHistory;
 import dev.gtflow.protocol.auth.Authenticator;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
@@ -198,7 +199,13 @@ public final class Node {
                     getPartitionings()));
     statusService =
         new StatusService(
-            services, control, storage, statuses, identity::listKnownServers, authenticator);
+            services,
+            control,
+            storage,
+            statuses,
+            taskHost::getTaskStatuses,
+            identity::listKnownServers,
+            authenticator);
     adminContext = new AdminContext(services, control, artifacts, builder, statuses);
     adminService = new AdminService(adminContext, taskHost, authenticator);
     scalingService = new ScalingService(adminContext, settings.scaling());
@@ -310,6 +317,10 @@ public final class Node {
 
   public CompletableFuture<ClusterStatus> getClusterStatus() {
     return statusService.getStatus();
+  }
+
+  public CompletableFuture<List<StageHistory>> getStageHistory() {
+    return statusService.getHistory();
   }
 
   /** Returns the statuses of this node's own tasks. */

@@ -23,6 +23,7 @@ import dev.gtflow.server.artifact.JobClassLoader;
 import dev.gtflow.server.http.DashboardFiles;
 import dev.gtflow.server.http.HttpRoute;
 import dev.gtflow.server.http.HttpServer;
+import dev.gtflow.server.http.LatestRecords;
 import dev.gtflow.server.http.NodeEndpoints;
 import dev.gtflow.server.http.RecordEndpoints;
 import dev.gtflow.server.http.StateEndpoints;
@@ -201,9 +202,12 @@ public final class NodeProcess {
                     environment.getMainLoop(),
                     () -> node.getControl().isConnected(),
                     node::getClusterStatus,
+                    node::getStageHistory,
                     node.getMetrics())
                 .listRoutes());
     routes.addAll(DashboardFiles.listRoutes());
+    routes.add(
+        new LatestRecords(node.getConnection(), environment::getWallClockMillis).createRoute());
     routes.addAll(new StateEndpoints(node.createStateService()).listRoutes());
     new RecordEndpoints(environment, node.getConnection(), node.getControl())
         .listRoutes()

@@ -35,6 +35,7 @@ public final class SimulatedProcess implements Environment {
   private int millicores = 1000;
   private int cpuPercent;
   private int stealPercent;
+  private long collectorPauseNanos;
   private long actionCostNanos;
   private long cpuIdleNanos;
   private boolean isAlive = true;
@@ -113,6 +114,16 @@ public final class SimulatedProcess implements Environment {
   /** Changes only what the process measures, and not its speed. */
   public void setStealPercent(int percent) {
     stealPercent = percent;
+  }
+
+  @Override
+  public long getCollectorPauseNanos() {
+    return collectorPauseNanos;
+  }
+
+  /** Reports that much more time as collections, without pausing the process. */
+  public void addCollectorPause(Duration pause) {
+    collectorPauseNanos += pause.toNanos();
   }
 
   /** Gives all loops one shared core, which each action occupies for {@code actionCost}. */

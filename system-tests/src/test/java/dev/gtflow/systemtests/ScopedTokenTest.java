@@ -128,6 +128,19 @@ class ScopedTokenTest {
                 getPath(token, "/metrics").body()))
         .allSatisfy(
             text -> assertThat(text).contains("\"count\"").doesNotContain("secret-project"));
+    long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+    // The history has each running job from its next sample on, and "marks" was deployed last.
+    String otherToken = createToken("marks-reader", "--read marks/sorted");
+    while (!getPath(otherToken, "/v1/status/history").body().contains("marks")
+        && System.nanoTime() < deadlineNanos) {
+      Thread.sleep(200);
+    }
+    assertThat(getPath(token, "/v1/status/history").body())
+        .contains("\"count\"")
+        .doesNotContain("secret-project");
+    assertThat(getPath(token, "/v1/jobs/count/sinks/counts/latest").statusCode()).isEqualTo(200);
+    assertThat(getPath(token, "/v1/jobs/secret-project/sinks/counts/latest").statusCode())
+        .isEqualTo(403);
     assertThat(getPath(token, "/v1/jobs/count/sinks/counts/records").statusCode()).isEqualTo(200);
     assertThat(getPath(token, "/v1/jobs/count/stages/count/state/a").statusCode()).isEqualTo(200);
     assertThat(getPath(token, "/v1/jobs/secret-project/sinks/counts/records").statusCode())

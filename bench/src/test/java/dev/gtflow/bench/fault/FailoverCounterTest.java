@@ -10,15 +10,15 @@ class FailoverCounterTest {
   @Test
   void attributesOneFailoverToEachFaultAndCountsRepeatedEntriesOnce() {
     FailoverCounter counter = new FailoverCounter();
-    FailoverSummary duringWarmup = new FailoverSummary(500, "node-1", "timeout", 1);
+    FailoverSummary duringWarmup = new FailoverSummary(500, "node-1", "timeout", 1, List.of());
     counter.addFailovers(List.of(duringWarmup));
     counter.expectFailovers(List.of("node-1"));
     counter.addFailovers(
         List.of(
             duringWarmup,
-            new FailoverSummary(2000, "node-1", "refused", 1),
-            new FailoverSummary(3000, "node-2", "timeout", 1),
-            new FailoverSummary(4000, "node-1", "timeout", 1)));
+            new FailoverSummary(2000, "node-1", "refused", 1, List.of()),
+            new FailoverSummary(3000, "node-2", "timeout", 1, List.of()),
+            new FailoverSummary(4000, "node-1", "timeout", 1, List.of())));
 
     assertThat(counter.describeFailovers(1000))
         .isEqualTo("failovers of healthy nodes: 1 in the warm-up, 2 after it");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.protocol.admin.TaskSummary;
+import dev.gtflow.protocol.admin.TimeShares;
 import dev.gtflow.protocol.range.HashRange;
 import java.time.Duration;
 import java.util.Iterator;
@@ -49,6 +50,10 @@ class ProgressPollerTest {
         0,
         0,
         0,
-        0);
+        0,
+        0,
+        0,
+        TimeShares.NONE,
+        List.of());
   }
 }

@@ -43,6 +43,11 @@ public final class LoadReporter {
   private static final long REPORT_NANOS_PER_NODE = MILLISECONDS.toNanos(2);
   private static final int NORMAL_INTERVAL_FACTOR = 5;
 
+  private static final int COLLECTOR_SAMPLE_COUNT = 8;
+
+  private record CollectorSample(long timeNanos, long pauseNanos) {}
+
+  private final Deque<CollectorSample> collectorSamples = new ArrayDeque<>();
   private final ControlContext context;
   private final EventLoop loop;
   private final LeaderChannel channel;
@@ -59,7 +64,7 @@ public final class LoadReporter {
   private int term;
   private int sampleIndex;
   private long reportNanos = Network.NEVER;
-  private LeaderInput.Load report = new LeaderInput.Load("", 0, 0, 0, List.of(), 0, 0);
+  private LeaderInput.Load report = new LeaderInput.Load("", 0, 0, 0, List.of(), 0, 0, 0);
 
   public LoadReporter(ControlContext context, LeaderChannel channel) {
     this.context = context;
@@ -96,6 +101,11 @@ public final class LoadReporter {
             longPauseNanos.add(loop.nowNanos());
           }
           longPauseNanos.removeIf(nanos -> loop.nowNanos() - nanos > PAUSE_HISTORY_NANOS);
+          if (collectorSamples.size() == COLLECTOR_SAMPLE_COUNT) {
+            collectorSamples.removeFirst();
+          }
+          collectorSamples.add(
+              new CollectorSample(loop.nowNanos(), context.environment().getCollectorPauseNanos()));
           sendReportIfDue(
               NANOSECONDS.toMillis(Arrays.stream(timerDelaysNanos).sum()), taskSampler.get());
           scheduleSample();
@@ -139,9 +149,19 @@ public final class LoadReporter {
               context.environment().sampleCpuPercent(),
               tasks,
               stealPercent,
-              context.environment().readMillicores());
+              context.environment().readMillicores(),
+              computeCollectorPercent());
       channel.sendInput(report);
     }
+  }
+
+  private int computeCollectorPercent() {
+    CollectorSample first = collectorSamples.getFirst();
+    CollectorSample last = collectorSamples.getLast();
+    return (int)
+        (100
+            * (last.pauseNanos - first.pauseNanos)
+            / Math.max(1, last.timeNanos - first.timeNanos));
   }
 
   private static boolean isDelayed(long pauseMillis, List<TaskLoad> tasks) {

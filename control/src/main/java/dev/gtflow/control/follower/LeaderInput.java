@@ -42,6 +42,7 @@ public sealed interface LeaderInput {
    * @param longPauseCount the timers of the last minute that were noticeably late
    * @param cpuPercent the utilization of its {@code millicores}, by all processes
    * @param millicores see {@link Environment#readMillicores}
+   * @param collectorPercent the share of the last seconds in which the collector paused it
    * @param stealPercent see {@link Environment#sampleStealPercent}; 0 in a cluster without cells
    */
   @Tag(5)
@@ -52,6 +53,7 @@ public sealed interface LeaderInput {
       int cpuPercent,
       List<TaskLoad> tasks,
       @Since(FormatLevel.V4) int stealPercent,
-      int millicores)
+      int millicores,
+      int collectorPercent)
       implements LeaderInput {}
 }

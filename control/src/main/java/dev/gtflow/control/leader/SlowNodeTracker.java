@@ -32,6 +32,8 @@ final class SlowNodeTracker {
   /** See journal/bug-slow-node-interrupts-spilled-restore.md. */
   private static final int SPILLED_RESTORE_FACTOR = 100;
 
+  private static final int COLLECTOR_BOUND_PERCENT = 25;
+
   private final ControlContext context;
   private final EventLoop loop;
   private final Replica replica;
@@ -54,7 +56,7 @@ final class SlowNodeTracker {
   boolean addReport(LeaderInput.Load report, List<TaskLoad> lateTasks) {
     String nodeId = report.nodeId();
     long now = loop.nowNanos();
-    Optional<String> cause = findCause(report, lateTasks);
+    Optional<String> cause = findCause(report, lateTasks).map(each -> blameCollector(report, each));
     if (cause.isEmpty() || replica.getSlowNodes().containsKey(nodeId)) {
       health.weakenSymptom(nodeId, Symptom.SLOW);
       return false;
@@ -138,6 +140,14 @@ final class SlowNodeTracker {
                 loads.hasLateCommits(load)
                     ? "network: its commits took " + load.commitMillis() + " ms"
                     : "network: its input waited " + load.inputLagMillis() + " ms at producers");
+  }
+
+  /** Frequent short collections delay commits and input as a slow network does. */
+  private static String blameCollector(LeaderInput.Load report, String cause) {
+    return report.collectorPercent() >= COLLECTOR_BOUND_PERCENT
+        ? "memory: the garbage collector paused it %d%% of the time"
+            .formatted(report.collectorPercent())
+        : cause;
   }
 
   private static boolean isSaturated(long cpuPercent) {

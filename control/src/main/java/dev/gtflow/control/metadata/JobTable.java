@@ -129,6 +129,13 @@ public final class JobTable {
   }
 
   /** Counts the tasks assigned to any run of the node. */
+  List<TaskId> listTasks(String nodeId) {
+    return assignments.values().stream()
+        .filter(owner -> owner.nodeId().equals(nodeId))
+        .map(TaskAssignment::task)
+        .toList();
+  }
+
   public int countTasks(String nodeId) {
     return (int)
         assignments.values().stream().filter(owner -> owner.nodeId().equals(nodeId)).count();

@@ -297,7 +297,8 @@ public final class Metadata {
   }
 
   private void recordFailover(String nodeId, String cause, long timeMillis) {
-    failovers.addLast(new Failover(timeMillis, nodeId, cause, jobs.countTasks(nodeId)));
+    List<TaskId> tasks = jobs.listTasks(nodeId);
+    failovers.addLast(new Failover(timeMillis, nodeId, cause, tasks.size(), tasks));
     if (failovers.size() > MAX_FAILOVER_COUNT) {
       failovers.removeFirst();
     }

@@ -6,7 +6,7 @@ public enum Activity {
   COMPUTE,
   /** Job code sleeps, or blocks on a lock, a file or a socket. */
   BLOCKED,
-  /** Waits for a read of stored state, for state memory, for merges of runs, or for its restore. */
+  /** Loads or flushes keys, or waits for state memory, for merges of runs or for its restore. */
   STATE,
   /** Waits for the calls of a {@code mapAsync} stage. */
   CALL,

@@ -8,12 +8,14 @@ import java.util.Optional;
  *
  * @param reportingNode the node whose metadata this is
  * @param connected whether that node is in contact with a controller
+ * @param missingServerCount how many more servers must answer that node for a majority, or 0
  */
 public record ClusterStatus(
     String reportingNode,
     boolean connected,
     long timeMillis,
     FaultTolerance tolerance,
+    int missingServerCount,
     List<String> warnings,
     List<NodeSummary> nodes,
     List<JobSummary> jobs,
@@ -56,8 +58,16 @@ public record ClusterStatus(
     }
   }
 
-  /** A recent reassignment of one node's tasks. */
-  public record FailoverSummary(long timeMillis, String node, String cause, int taskCount) {}
+  /**
+   * A recent reassignment of one node's tasks.
+   *
+   * @param tasks those that run stages and still exist
+   */
+  public record FailoverSummary(
+      long timeMillis, String node, String cause, int taskCount, List<MovedTask> tasks) {}
+
+  /** A task of a failover, with its present node and state. */
+  public record MovedTask(String job, String task, String node, String state) {}
 
   public Optional<JobSummary> findJob(String name) {
     return jobs.stream().filter(job -> job.name().equals(name)).findFirst();

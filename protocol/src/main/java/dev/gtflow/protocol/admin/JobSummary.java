@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param latencyTargetMillis or {@link Latencies#NONE}
  * @param stallCause the root cause among its tasks' stall causes
+ * @param bottleneck null while the job keeps up, or a task does not run
  * @param warnings the defects that an earlier release left: broken type rules, stale HTTP positions
  * @param recordCounts the dropped, held and late records that its running tasks report
  * @param tasks the tasks that run stages, upstream first
@@ -19,6 +20,7 @@ public record JobSummary(
     long latencyTargetMillis,
     Partitioning partitioning,
     @Nullable String stallCause,
+    @Nullable Bottleneck bottleneck,
     List<String> warnings,
     List<RecordCount> recordCounts,
     List<StageState> keyedState,
@@ -29,8 +31,18 @@ public record JobSummary(
     List<TaskSummary> tasks,
     List<TaskSummary> systemTasks) {
 
-  /** A source, operator or sink. Stages with equal {@code group} are fused. */
-  public record StageSummary(String name, String kind, int group, int partitionCount) {}
+  /**
+   * A source, operator or sink. Stages with equal {@code group} are fused.
+   *
+   * @param busyPermille the mean share of its tasks' time that their threads spend in it
+   */
+  public record StageSummary(
+      String name,
+      String kind,
+      int group,
+      int partitionCount,
+      int busyPermille,
+      StageTotals totals) {}
 
   /** An edge of the graph, with its type and the mechanisms that it pays for. */
   public record ChannelSummary(

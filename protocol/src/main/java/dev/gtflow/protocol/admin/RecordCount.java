@@ -11,6 +11,8 @@ import java.util.stream.Stream;
  * @param kind such as {@code dropped} or {@code late}, in all, or {@code held}, at present
  */
 public record RecordCount(String stage, String kind, long count) {
+  public static final String PENDING_CALLS = "pending-calls";
+
   /** Adds the counts of each stage and kind, and omits the sums of 0. */
   public static List<RecordCount> sumCounts(Stream<RecordCount> counts) {
     Map<List<String>, Long> sums = new LinkedHashMap<>();

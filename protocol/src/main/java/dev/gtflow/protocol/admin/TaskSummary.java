@@ -24,4 +24,8 @@ public record TaskSummary(
     long processedRecordCount,
     long queuedInputBytes,
     long retainedOutputBytes,
-    long lagMillis) {}
+    long lagMillis,
+    double recordsPerSecond,
+    long stateBytes,
+    TimeShares time,
+    List<HotKey> hotKeys) {}

@@ -26,6 +26,11 @@ public record TimeShares(
         permille.applyAsInt(Activity.IDLE));
   }
 
+  /** Returns the share in which the task could not take more input, for causes of its own. */
+  public int computeOccupiedPermille() {
+    return compute + blocked + state + call + collector;
+  }
+
   public int getPermille(Activity activity) {
     return switch (activity) {
       case COMPUTE -> compute;

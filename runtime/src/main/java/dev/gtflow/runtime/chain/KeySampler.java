@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.chain;
 
+import dev.gtflow.protocol.admin.HotKey;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
@@ -31,7 +32,7 @@ final class KeySampler {
   /**
    * Returns the hottest keys with their shares, or none under an even load. Any thread may call it.
    */
-  synchronized List<String> describeHotKeys() {
+  synchronized List<HotKey> listHotKeys() {
     Map<String, Integer> counts = new TreeMap<>();
     samples.forEach(key -> counts.merge(key, 1, Integer::sum));
     return counts.entrySet().stream()
@@ -40,10 +41,9 @@ final class KeySampler {
         .limit(MAX_HOT_KEY_COUNT)
         .map(
             count ->
-                "%s (%d%%)"
-                    .formatted(
-                        count.getKey().replaceAll("[\\p{Cc}\\p{Cs}]", "?"),
-                        100 * count.getValue() / samples.size()))
+                new HotKey(
+                    count.getKey().replaceAll("[\\p{Cc}\\p{Cs}]", "?"),
+                    100 * count.getValue() / samples.size()))
         .toList();
   }
 

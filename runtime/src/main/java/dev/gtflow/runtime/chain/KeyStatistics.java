@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.chain;
 
+import dev.gtflow.protocol.admin.HotKey;
 import java.util.List;
 
 /** How a task's recent load is spread over its keys. Any thread may read it. */
@@ -13,8 +14,8 @@ public final class KeyStatistics {
   }
 
   /** Returns the most frequent keys with their shares. */
-  public List<String> describeHotKeys() {
-    return keySampler.describeHotKeys();
+  public List<HotKey> listHotKeys() {
+    return keySampler.listHotKeys();
   }
 
   /** Returns ascending routing hashes at equal steps of the load. */

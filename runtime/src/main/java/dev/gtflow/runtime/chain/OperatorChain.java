@@ -465,7 +465,7 @@ public final class OperatorChain {
       if (runner.getOperator() instanceof AsyncOperator<?, ?, ?> operator) {
         AsyncCalls stageCalls = new AsyncCalls(name, runner, invocation, environment.getCallPort());
         operator.setScheduler(stageCalls);
-        runner.getRecordCounts().put("pending-calls", stageCalls::getPendingCount);
+        runner.getRecordCounts().put(RecordCount.PENDING_CALLS, stageCalls::getPendingCount);
         callsByStage.put(name, stageCalls);
         calls.addStage(stageCalls);
       }

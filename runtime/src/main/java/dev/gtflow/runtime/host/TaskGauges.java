@@ -1,16 +1,21 @@
 package dev.gtflow.runtime.host;
 
+import dev.gtflow.protocol.admin.Activity;
 import dev.gtflow.protocol.admin.LaggingProducer;
 import dev.gtflow.protocol.admin.RecordCount;
+import dev.gtflow.protocol.admin.StageLoad;
 import dev.gtflow.protocol.admin.StageState;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.runtime.monitor.TaskBottleneck;
 import dev.gtflow.runtime.monitor.TaskStatus;
+import dev.gtflow.runtime.monitor.TimeAccount;
 import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.StateMeter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -26,7 +31,8 @@ final class TaskGauges {
     taskLabels = spec.getMetricLabels();
   }
 
-  void addStatusGauges(Supplier<TaskStatus> status) {
+  void addStatusGauges(Supplier<TaskStatus> status, TimeAccount time) {
+    registrations.add(metrics.addCollector(() -> createTimeSamples(status.get(), time)));
     registrations.add(
         metrics.addCollector(
             () -> status.get().laggingProducers().stream().map(this::createLagSample).toList()));
@@ -120,22 +126,73 @@ final class TaskGauges {
     registrations.add(metrics.gauge("gtflow_task_" + name, help, source, taskLabels));
   }
 
-  private Metrics.Sample createSizeSample(StageState state) {
+  private List<Metrics.Sample> createTimeSamples(TaskStatus status, TimeAccount time) {
+    List<Metrics.Sample> samples = new ArrayList<>();
+    for (Activity activity : Activity.values()) {
+      samples.add(
+          new Metrics.Sample(
+              "gtflow_task_seconds_total",
+              "Time of a task, by what it did or waited for.",
+              /* isCounter= */ true,
+              List.of(appendLabels("activity", activity.name().toLowerCase(Locale.ROOT))),
+              time.getTotalSeconds(activity)));
+    }
+    for (StageLoad load : status.stageLoads()) {
+      samples.add(
+          createGaugeSample(
+              "gtflow_stage_records_per_second",
+              "Recent input of a stage.",
+              load.recordsPerSecond(),
+              "stage",
+              load.stage()));
+      samples.add(
+          createGaugeSample(
+              "gtflow_stage_lag_seconds",
+              "Longest wait of a record before or inside a stage.",
+              status.computeStageLagMillis(load) / 1e3,
+              "stage",
+              load.stage()));
+    }
+    TaskBottleneck.findBottleneck(status)
+        .map(
+            limit ->
+                createGaugeSample(
+                    "gtflow_task_bottleneck",
+                    "1 while this stage and cause limit the task.",
+                    1,
+                    "stage",
+                    limit.stage(),
+                    "cause",
+                    limit.cause().getLabel()))
+        .ifPresent(samples::add);
+    return samples;
+  }
+
+  private Metrics.Sample createGaugeSample(
+      String name, String help, double value, String... labels) {
     return new Metrics.Sample(
+        name, help, /* isCounter= */ false, List.of(appendLabels(labels)), value);
+  }
+
+  private Metrics.Sample createSizeSample(StageState state) {
+    return createGaugeSample(
         "gtflow_stage_state_bytes",
         "A stage's part of one copy of the runs, as an estimate.",
-        /* isCounter= */ false,
-        List.of(appendLabels("stage", state.stage())),
-        (double) state.storedBytes());
+        (double) state.storedBytes(),
+        "stage",
+        state.stage());
   }
 
   private Metrics.Sample createLagSample(LaggingProducer lag) {
-    return new Metrics.Sample(
+    return createGaugeSample(
         "gtflow_producer_lag_seconds",
         "Age of the oldest unacknowledged record of the producers that are furthest behind.",
-        /* isCounter= */ false,
-        List.of(
-            appendLabels("source", lag.source(), "producer", lag.producer(), "cause", lag.cause())),
-        lag.lagMillis() / 1e3);
+        lag.lagMillis() / 1e3,
+        "source",
+        lag.source(),
+        "producer",
+        lag.producer(),
+        "cause",
+        lag.cause());
   }
 }

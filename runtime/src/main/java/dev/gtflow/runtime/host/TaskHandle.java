@@ -192,7 +192,7 @@ final class TaskHandle {
     }
     state = State.ASSIGNED;
     LOG.info("starting task {} of job {} in epoch {}", spec.id(), spec.job().name(), spec.epoch());
-    resources.activate(this::getStatus);
+    resources.activate(this::getStatus, getMonitor().getTime());
   }
 
   void stop(String reason) {

@@ -11,6 +11,7 @@ import dev.gtflow.protocol.metrics.PhaseTimer;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.runtime.checkpoint.CheckpointPage;
 import dev.gtflow.runtime.monitor.TaskStatus;
+import dev.gtflow.runtime.monitor.TimeAccount;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.run.manifest.RunLocation;
 import dev.gtflow.runtime.spec.TaskSpec;
@@ -87,8 +88,8 @@ final class TaskResources implements HostPort {
   }
 
   /** Called when the task is assigned to this node. */
-  void activate(Supplier<TaskStatus> status) {
-    gauges.addStatusGauges(status);
+  void activate(Supplier<TaskStatus> status, TimeAccount time) {
+    gauges.addStatusGauges(status, time);
     if (!mailbox.isOpen()) {
       restoreInput = services.messenger().expectInput();
       activationNanos = mainLoop.nowNanos();

@@ -51,7 +51,7 @@ final class StageSampler {
       stage.recordsPerSecond += weight * (1e9 * addedCount / elapsedNanos - stage.recordsPerSecond);
       stage.workShare += weight * (addedNanos / elapsedNanos - stage.workShare);
       long eventTimeMillis = stage.meter.getEventTimeMillis();
-      if (eventTimeMillis != stage.eventTimeMillis) {
+      if (eventTimeMillis != stage.eventTimeMillis || eventTimeMillis == Long.MAX_VALUE) {
         stage.eventTimeMillis = eventTimeMillis;
         stage.markWaitStartNanos = WaitTracker.NO_WAIT;
       } else if (addedCount >= 1 && stage.meter.getStage().kind().usesEventTime()) {

@@ -5,8 +5,11 @@ import static dev.gtflow.runtime.chain.WaitTracker.NO_WAIT;
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.protocol.admin.Activity;
 import dev.gtflow.protocol.admin.EventTimeProgress;
+import dev.gtflow.protocol.admin.HotKey;
 import dev.gtflow.protocol.admin.RecordCount;
+import dev.gtflow.protocol.admin.StageLoad;
 import dev.gtflow.protocol.admin.StageState;
+import dev.gtflow.protocol.admin.TimeShares;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.env.ThreadSample;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +30,12 @@ import org.jspecify.annotations.Nullable;
  * user code that does not return.
  */
 public final class TaskMonitor {
-  private static final int HEAVY_PERMILLE = 800;
   private static final int IDLE_PERMILLE = 50;
 
   /** The time of the oldest uncommitted change if there is none. */
   public static final long NO_CHANGE = -1;
+
+  static final String BLOCKED_CODE_PREFIX = "user code in stages ";
 
   private static final long NOT_READING = Long.MAX_VALUE;
   private static final long NOT_IN_USER_CODE = -1;
@@ -58,9 +63,10 @@ public final class TaskMonitor {
   private volatile Supplier<List<RecordCount>> recordCounts = List::of;
   private volatile Supplier<List<StageState>> stageStates = List::of;
   private volatile Supplier<List<EventTimeProgress>> eventTimeProgress = List::of;
-  private volatile Supplier<List<String>> hotKeys = List::of;
+  private volatile Supplier<List<HotKey>> hotKeys = List::of;
   private volatile Supplier<List<Long>> hashQuantiles = List::of;
   private volatile StageSampler stageSampler = new StageSampler(List.of(), 0);
+  private volatile boolean isTransferringState;
   private volatile long readStartNanos = NOT_READING;
   private volatile long userCodeStartNanos = NOT_IN_USER_CODE;
 
@@ -102,7 +108,7 @@ public final class TaskMonitor {
       Supplier<List<RecordCount>> recordCounts,
       Supplier<List<StageState>> stageStates,
       Supplier<List<EventTimeProgress>> eventTimeProgress,
-      Supplier<List<String>> hotKeys) {
+      Supplier<List<HotKey>> hotKeys) {
     this.recordCounts = recordCounts;
     this.stageStates = stageStates;
     this.eventTimeProgress = eventTimeProgress;
@@ -144,7 +150,25 @@ public final class TaskMonitor {
       userCodeStartNanos = entryNanos + nowNanos - readStartNanos;
     }
     readStartNanos = NOT_READING;
-    getTime().setActivity(Activity.COMPUTE, nowNanos);
+    resumeWork(nowNanos);
+  }
+
+  /** Counts the CPU time of loading or flushing keys as a wait for state. */
+  public void runStateTransfer(Runnable transfer, LongSupplier clock) {
+    boolean wasTransferring = isTransferringState;
+    isTransferringState = true;
+    resumeWork(clock.getAsLong());
+    try {
+      transfer.run();
+    } finally {
+      isTransferringState = wasTransferring;
+      resumeWork(clock.getAsLong());
+    }
+  }
+
+  private void resumeWork(long nowNanos) {
+    Activity activity = isTransferringState ? Activity.STATE : Activity.COMPUTE;
+    getTime().setActivity(activity, /* isThreadBusy= */ true, nowNanos);
   }
 
   public long getUserCodeNanos(long nowNanos) {
@@ -194,6 +218,8 @@ public final class TaskMonitor {
         hasChanges
             ? TimeUnit.NANOSECONDS.toMillis(Math.max(0, nowNanos - current.oldestChangeNanos()))
             : 0;
+    TimeShares time = getTime().getShares();
+    List<StageLoad> stageLoads = stageSampler.listLoads(nowNanos);
     return new TaskStatus(
         spec.id(),
         spec.epoch(),
@@ -210,16 +236,18 @@ public final class TaskMonitor {
         meter.getInputLagMillis(nowNanos),
         WaitTracker.computeWaitMillis(current.oldestInputNanos(), nowNanos),
         meter.getBusyPermille(),
-        getTime().getShares(),
-        stageSampler.listLoads(nowNanos),
-        meter.getBusyPermille() > HEAVY_PERMILLE ? hotKeys.get() : List.of(),
+        time,
+        stageLoads,
+        stageLoads.stream().anyMatch(load -> load.recordsPerSecond() > 0)
+            ? hotKeys.get()
+            : List.of(),
         meter.getBusyPermille() > IDLE_PERMILLE ? hashQuantiles.get() : List.of(),
         producerLags.listProducers(
             nowNanos,
             ProducerLags.explainLag(
                 spec.group().kind() == TaskGroup.Kind.RELAY,
                 stallCause,
-                meter.getBusyPermille(),
+                Math.max(meter.getBusyPermille(), time.computeOccupiedPermille()),
                 commitLagMillis)));
   }
 
@@ -229,7 +257,7 @@ public final class TaskMonitor {
     }
 
     long blockedNanos = getUserCodeNanos(nowNanos);
-    return blockedNanos < USER_CODE_TIMEOUT_NANOS
+    return blockedNanos < USER_CODE_TIMEOUT_NANOS || isTransferringState
         ? Optional.empty()
         : Optional.of(
             describeBlockedCode(
@@ -238,7 +266,7 @@ public final class TaskMonitor {
 
   public static String describeBlockedCode(TaskSpec spec, String period) {
     return String.format(
-        "user code in stages %s has not returned %s; a dump of thread %s shows where",
+        BLOCKED_CODE_PREFIX + "%s has not returned %s; a dump of thread %s shows where",
         spec.findActiveChain().map(ChainPlan::getStageNames).orElse(List.of()),
         period,
         spec.getLoopName());

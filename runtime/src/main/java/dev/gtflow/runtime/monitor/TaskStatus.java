@@ -1,10 +1,12 @@
 package dev.gtflow.runtime.monitor;
 
 import dev.gtflow.protocol.admin.EventTimeProgress;
+import dev.gtflow.protocol.admin.HotKey;
 import dev.gtflow.protocol.admin.LaggingProducer;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.admin.StageLoad;
 import dev.gtflow.protocol.admin.StageState;
+import dev.gtflow.protocol.admin.StageTotals;
 import dev.gtflow.protocol.admin.TimeShares;
 import dev.gtflow.protocol.cluster.TaskId;
 import java.util.List;
@@ -22,7 +24,7 @@ import java.util.Optional;
  * @param inputLagMillis how long input has waited at its producers without an acknowledgment
  * @param queueLagMillis how long the oldest received input has waited for processing
  * @param busyPermille the share of the time that its thread computes, or blocks in a call or read
- * @param hotKeys its most frequent keys with their shares, if it is nearly always busy
+ * @param hotKeys its most frequent keys with their shares, while it gets records
  * @param hashQuantiles ascending routing hashes at equal steps of its load, unless it is idle
  */
 public record TaskStatus(
@@ -43,7 +45,7 @@ public record TaskStatus(
     int busyPermille,
     TimeShares time,
     List<StageLoad> stageLoads,
-    List<String> hotKeys,
+    List<HotKey> hotKeys,
     List<Long> hashQuantiles,
     List<LaggingProducer> laggingProducers) {
   /** Input normally waits for up to a checkpoint interval. */
@@ -67,6 +69,32 @@ public record TaskStatus(
   /** Returns the longest wait before the stages: at producers, in queues or for a commit. */
   public long computeSharedLagMillis() {
     return Math.max(lagMillis, Math.max(inputLagMillis, queueLagMillis));
+  }
+
+  /** Returns the longest wait before or inside a stage, also for a mark. */
+  public long computeStageLagMillis(StageLoad load) {
+    return Math.max(computeSharedLagMillis(), Math.max(load.lagMillis(), load.markWaitMillis()));
+  }
+
+  /** Returns whether it runs, and its job code returns, so that its recent loads are current. */
+  public boolean isResponsive() {
+    return state == TaskState.RUNNING
+        && stallCause.filter(cause -> cause.startsWith(TaskMonitor.BLOCKED_CODE_PREFIX)).isEmpty();
+  }
+
+  public StageTotals computeTotals(StageLoad load) {
+    return new StageTotals(
+        load.recordsPerSecond(), computeStageLagMillis(load), estimateStateBytes(load.stage()), 1);
+  }
+
+  /** State has no size by stage before its first flush, so the stages then share the memory. */
+  private long estimateStateBytes(String stageName) {
+    boolean hasRuns = stageStates.stream().anyMatch(state -> state.storedBytes() > 0);
+    return stageStates.stream()
+        .filter(state -> state.stage().equals(stageName))
+        .mapToLong(
+            state -> hasRuns ? state.storedBytes() : state.memoryBytes() / stageStates.size())
+        .sum();
   }
 
   /** Like {@link #computeSharedLagMillis}, but includes the due work inside operators. */

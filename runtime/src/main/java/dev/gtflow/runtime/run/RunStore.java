@@ -246,6 +246,11 @@ public final class RunStore {
     hasNewManifest = true;
   }
 
+  /** See {@link ReadWaiter#runTransfer}. */
+  public void runTransfer(Runnable transfer) {
+    context.waiter().runTransfer(transfer);
+  }
+
   /** Sets the result of {@code lookup}. It may block. */
   public void lookUp(Lookup lookup) {
     reader.lookUp(List.of(lookup));

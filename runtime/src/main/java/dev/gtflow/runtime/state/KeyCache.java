@@ -168,25 +168,35 @@ final class KeyCache {
         }
       }
     }
-    if (!lookups.isEmpty()) {
-      try {
-        stored.runs().lookUp(lookups);
-      } catch (PagesMissingError e) {
-        missingSlots.forEach(store.getTable()::remove);
-        throw e;
-      }
-      getMeter().countMisses(lookups.size());
-    }
-    for (int index = 0; index < missingSlots.size(); index++) {
-      int slot = missingSlots.get(index);
-      if (!lookups.isEmpty() && lookups.get(index).isFound()) {
-        loadHead(slot, lookups.get(index));
-      } else {
-        newSlots.add(slot);
-        store.getWriter().markSelected(slot);
-      }
+    if (lookups.isEmpty()) {
+      missingSlots.forEach(this::markNew);
+    } else {
+      stored.runs().runTransfer(() -> fillSlots(missingSlots, lookups));
     }
     return slots;
+  }
+
+  private void fillSlots(List<Integer> missingSlots, List<Lookup> lookups) {
+    try {
+      stored.runs().lookUp(lookups);
+    } catch (PagesMissingError e) {
+      missingSlots.forEach(store.getTable()::remove);
+      throw e;
+    }
+    getMeter().countMisses(lookups.size());
+    for (int index = 0; index < missingSlots.size(); index++) {
+      int slot = missingSlots.get(index);
+      if (lookups.get(index).isFound()) {
+        loadHead(slot, lookups.get(index));
+      } else {
+        markNew(slot);
+      }
+    }
+  }
+
+  private void markNew(int slot) {
+    newSlots.add(slot);
+    store.getWriter().markSelected(slot);
   }
 
   /** Returns the slot of a scanned key, or its complement if this has loaded it. */

@@ -67,6 +67,11 @@ final class KeyFlusher {
 
   /** Returns the run, after which no key is dirty. */
   RunWriter writeRun() {
+    stored.runs().runTransfer(this::writeDirtyKeys);
+    return writer;
+  }
+
+  private void writeDirtyKeys() {
     BitSet dirtySlots = cache.getDirtySlots();
     Map<Integer, TimerChanges> timerChanges = new TreeMap<>();
     for (TimerIndex index : cache.timerIndexes) {
@@ -88,7 +93,6 @@ final class KeyFlusher {
         cache.markFlushed((int) entry);
       }
     }
-    return writer;
   }
 
   /** Returns the size of the written heads whose keys the runs already had. */

@@ -164,7 +164,7 @@ public final class ChainDriver implements TaskComponent {
         chain::getRecordCounts,
         this::describeStates,
         chain::getEventTimeProgress,
-        chain.getKeyStatistics()::describeHotKeys);
+        chain.getKeyStatistics()::listHotKeys);
     monitor.setHashQuantiles(chain.getKeyStatistics()::listHashQuantiles);
     monitor.setStageMeters(ports.getStageMeters(), loop.nowNanos());
   }

@@ -63,6 +63,11 @@ record RunPort(NodeServices services, HostPort host, TaskLoop loop, TaskMonitor 
     }
   }
 
+  @Override
+  public void runTransfer(Runnable transfer) {
+    monitor.runStateTransfer(transfer, loop::nowNanos);
+  }
+
   /** Runs on the main loop. The thread cannot leave its read, so another node must continue. */
   private void reportStalledDisk() {
     if (!loop.isClosed()) {

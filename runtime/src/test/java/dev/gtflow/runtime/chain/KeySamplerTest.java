@@ -12,13 +12,13 @@ class KeySamplerTest {
   @Test
   void namesHotKeysOnlyWhileTheyAreHot() {
     recordKeys(index -> index % 2 == 0 ? "first\n" : index % 4 == 1 ? "second" : "key" + index);
-    assertThat(sampler.describeHotKeys())
+    assertThat(sampler.listHotKeys())
         .satisfiesExactly(
-            key -> assertThat(key).matches("first\\? \\([45]\\d%\\)"),
-            key -> assertThat(key).startsWith("second ("));
+            key -> assertThat(key.key() + key.percent()).matches("first\\?[45]\\d"),
+            key -> assertThat(key.key()).isEqualTo("second"));
 
     recordKeys(index -> "key" + index % 1000);
-    assertThat(sampler.describeHotKeys()).isEmpty();
+    assertThat(sampler.listHotKeys()).isEmpty();
   }
 
   private void recordKeys(IntFunction<String> keyFactory) {

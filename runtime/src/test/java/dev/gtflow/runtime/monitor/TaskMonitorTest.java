@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.ThreadSample;
 import dev.gtflow.runtime.spec.TaskSpec;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,26 @@ class TaskMonitorTest {
         .isEmpty();
     assertThat(monitor.createStatus(MILLISECONDS.toNanos(600), null, Optional.empty()).stallCause())
         .hasValueSatisfying(cause -> assertThat(cause).contains("stored state"));
+  }
+
+  @Test
+  void aLongFlushOfKeysIsAWaitForStateAndNotStuckJobCode() {
+    TaskGroup group = new TaskGroup(0, TaskGroup.Kind.CHAIN, 1);
+    TaskMonitor monitor =
+        new TaskMonitor(new TaskSpec(new TaskId(1, 0, 0), 1, null, group, null, null), 0);
+    monitor.publishState(TaskState.RUNNING);
+    long endNanos = MILLISECONDS.toNanos(5000);
+    monitor.enterUserCode(0, () -> false);
+
+    monitor.runStateTransfer(
+        () -> {
+          monitor.sampleTime(endNanos, ThreadSample.UNKNOWN, 0);
+          TaskStatus status = monitor.createStatus(endNanos, null, Optional.empty());
+          assertThat(status.stallCause()).isEmpty();
+          assertThat(status.time().state()).isEqualTo(1000);
+        },
+        () -> 0);
+    monitor.leaveUserCode();
   }
 
   @Test

@@ -5,6 +5,8 @@ import dev.gtflow.api.internal.graph.KeyExtractor;
 import dev.gtflow.api.internal.graph.SinkLink;
 import dev.gtflow.api.internal.graph.SourceKeyRule;
 import dev.gtflow.protocol.admin.ClusterStatus;
+import dev.gtflow.protocol.admin.ClusterStatus.FailoverSummary;
+import dev.gtflow.protocol.admin.ClusterStatus.MovedTask;
 import dev.gtflow.protocol.admin.DiskUsage;
 import dev.gtflow.protocol.auth.Authenticator;
 import dev.gtflow.protocol.auth.TokenScope;
@@ -97,7 +99,7 @@ public record Caller(Principal principal, Optional<TokenScope> scope) {
     }
   }
 
-  /** The cluster's warnings, its failovers and the nodes' disks can name any job. */
+  /** The cluster's warnings, the causes of its failovers and the nodes' disks can name any job. */
   public ClusterStatus filterStatus(ClusterStatus status) {
     if (scope.isEmpty()) {
       return status;
@@ -107,10 +109,24 @@ public record Caller(Principal principal, Optional<TokenScope> scope) {
         status.connected(),
         status.timeMillis(),
         status.tolerance(),
+        status.missingServerCount(),
         List.of(),
         status.nodes().stream().map(node -> node.withDisk(DiskUsage.UNKNOWN)).toList(),
-        status.jobs().stream().filter(job -> scope.get().allowsStatusOf(job.name())).toList(),
-        List.of());
+        status.jobs().stream().filter(job -> maySeeJob(job.name())).toList(),
+        status.failovers().stream()
+            .map(this::filterFailover)
+            .filter(failover -> !failover.tasks().isEmpty())
+            .toList());
+  }
+
+  public boolean maySeeJob(String jobName) {
+    return allows(each -> each.allowsStatusOf(jobName));
+  }
+
+  private FailoverSummary filterFailover(FailoverSummary failover) {
+    List<MovedTask> tasks =
+        failover.tasks().stream().filter(task -> maySeeJob(task.job())).toList();
+    return new FailoverSummary(failover.timeMillis(), failover.node(), "", tasks.size(), tasks);
   }
 
   /** A scoped token sees only the series with the label of one of its jobs. */

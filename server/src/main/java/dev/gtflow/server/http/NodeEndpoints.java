@@ -1,6 +1,7 @@
 package dev.gtflow.server.http;
 
 import dev.gtflow.protocol.admin.ClusterStatus;
+import dev.gtflow.protocol.admin.StageHistory;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Permission;
@@ -8,6 +9,7 @@ import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -21,6 +23,7 @@ public final class NodeEndpoints {
   private final EventLoop mainLoop;
   private final BooleanSupplier isReady;
   private final Supplier<CompletableFuture<ClusterStatus>> statusSupplier;
+  private final Supplier<CompletableFuture<List<StageHistory>>> historySupplier;
   private final Metrics metrics;
   private final CpuTimes cpuTimes = new CpuTimes(Path.of("/proc"));
 
@@ -28,10 +31,12 @@ public final class NodeEndpoints {
       EventLoop mainLoop,
       BooleanSupplier isReady,
       Supplier<CompletableFuture<ClusterStatus>> statusSupplier,
+      Supplier<CompletableFuture<List<StageHistory>>> historySupplier,
       Metrics metrics) {
     this.mainLoop = mainLoop;
     this.isReady = isReady;
     this.statusSupplier = statusSupplier;
+    this.historySupplier = historySupplier;
     this.metrics = metrics;
   }
 
@@ -40,6 +45,8 @@ public final class NodeEndpoints {
     return List.of(
         new HttpRoute("GET", "/health", null, this::checkHealth),
         new HttpRoute("GET", "/v1/status", Permission.READ, this::getStatus)
+            .withScopeCheck(statusCheck),
+        new HttpRoute("GET", "/v1/status/history", Permission.READ, this::getHistory)
             .withScopeCheck(statusCheck),
         new HttpRoute("GET", "/metrics", Permission.READ, this::getMetrics)
             .withScopeCheck(statusCheck));
@@ -63,6 +70,21 @@ public final class NodeEndpoints {
         .thenCompose(status -> status)
         .thenApplyAsync(
             status -> HttpReply.createJson(200, call.getCaller().filterStatus(status)),
+            call.executor());
+  }
+
+  private CompletableFuture<HttpReply> getHistory(HttpCall call) {
+    return CompletableFuture.supplyAsync(historySupplier, mainLoop)
+        .thenCompose(history -> history)
+        .thenApplyAsync(
+            stages ->
+                HttpReply.createJson(
+                    200,
+                    Map.of(
+                        "stages",
+                        stages.stream()
+                            .filter(stage -> call.getCaller().maySeeJob(stage.job()))
+                            .toList())),
             call.executor());
   }
 

@@ -18,6 +18,10 @@ import io.netty.handler.codec.http.HttpVersion;
 record ReplyWriter(ChannelHandlerContext context, HttpMemory.Lease lease, Runnable onWritten) {
   private static final int SLICE_BYTES = 128 << 10;
 
+  /** The page turns to other nodes when its own fails, and their addresses need a token. */
+  private static final String CONTENT_SECURITY_POLICY =
+      "default-src 'self'; connect-src *; frame-ancestors 'none'";
+
   void writeReply(HttpReply reply, boolean isKeepAlive) {
     DefaultHttpResponse head =
         new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(reply.status()));
@@ -25,7 +29,10 @@ record ReplyWriter(ChannelHandlerContext context, HttpMemory.Lease lease, Runnab
         .set(HttpHeaderNames.CONTENT_TYPE, reply.contentType())
         .setInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().length())
         .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
-        .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'")
+        .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
+        // A browser sends a token to another node only on the routes that answer its preflight.
+        .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
+        .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, HttpHeaderNames.AUTHORIZATION)
         .set("x-content-type-options", "nosniff")
         .set(HttpHeaderNames.CONNECTION, isKeepAlive ? "keep-alive" : "close");
     if (head.status().equals(HttpResponseStatus.UNAUTHORIZED)) {

@@ -18,8 +18,11 @@ import dev.gtflow.protocol.admin.JobSummary.StageSummary;
 import dev.gtflow.protocol.admin.LaggingProducer;
 import dev.gtflow.protocol.admin.Partitioning;
 import dev.gtflow.protocol.admin.RecordCount;
+import dev.gtflow.protocol.admin.StageLoad;
 import dev.gtflow.protocol.admin.StageState;
+import dev.gtflow.protocol.admin.StageTotals;
 import dev.gtflow.protocol.admin.TaskSummary;
+import dev.gtflow.protocol.admin.TimeShares;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.NodeInfo;
@@ -46,8 +49,6 @@ final class JobSummarizer {
 
   /** Task states, from the least to the most likely to be a cause rather than an effect. */
   private static final List<String> CAUSE_RANKING = List.of("restoring", UNKNOWN, "suspended");
-
-  private static final long WARNING_LAG_MILLIS = 2000;
 
   private final ClusterView cluster;
   private final JobInfo job;
@@ -84,12 +85,19 @@ final class JobSummarizer {
         }
       }
     }
+    List<EventTimeProgress> progress =
+        EventTimeProgress.selectSlowest(
+            job.listTasks().stream()
+                .map(statuses::get)
+                .filter(Objects::nonNull)
+                .flatMap(status -> status.eventTimeProgress().stream()));
     return new JobSummary(
         job.name(),
         StatusService.formatConstant(job.state()),
         definition.latencyMillis(),
         Partitioning.mergeReports(plan.options().isAutomatic(), partitioningReports),
         findRootCause(tasks).or(() -> findRootCause(systemTasks)).orElse(null),
+        new BottleneckFinder(tasks, this::getStatus, progress).findBottleneck().orElse(null),
         listDefinitionWarnings(),
         RecordCount.sumCounts(
             job.listTasks().stream()
@@ -102,11 +110,7 @@ final class JobSummarizer {
                 .map(statuses::get)
                 .filter(Objects::nonNull)
                 .flatMap(status -> status.stageStates().stream())),
-        EventTimeProgress.selectSlowest(
-            job.listTasks().stream()
-                .map(statuses::get)
-                .filter(Objects::nonNull)
-                .flatMap(status -> status.eventTimeProgress().stream())),
+        progress,
         LaggingProducer.selectWorst(
             job.listTasks().stream()
                 .map(statuses::get)
@@ -149,11 +153,28 @@ final class JobSummarizer {
   }
 
   private StageSummary summarizeStage(ChainPlan chain, Stage stage) {
+    StageTotals totals = StageTotals.NONE;
+    long busyPpm = 0;
+    for (RangeMap.Entry entry : job.getGroup(chain.groupId()).getLayout().map().entries()) {
+      TaskStatus status = statuses.get(new TaskId(job.id(), chain.groupId(), entry.partition()));
+      for (StageLoad load : status == null ? List.<StageLoad>of() : status.stageLoads()) {
+        if (load.stage().equals(stage.name())) {
+          totals = totals.addTotals(requireNonNull(status).computeTotals(load));
+          busyPpm += (long) load.workPermille() * requireNonNull(status).busyPermille();
+        }
+      }
+    }
     return new StageSummary(
         stage.name(),
         StatusService.formatConstant(stage.kind()),
         chain.groupId(),
-        job.getGroup(chain.groupId()).partitionCount());
+        job.getGroup(chain.groupId()).partitionCount(),
+        (int) (busyPpm / 1000 / Math.max(1, totals.taskCount())),
+        totals);
+  }
+
+  private TaskStatus getStatus(TaskSummary task) {
+    return requireNonNull(statuses.get(new TaskId(job.id(), task.group(), task.partition())));
   }
 
   private ChannelSummary summarizeChannel(Channel channel) {
@@ -205,49 +226,15 @@ final class JobSummarizer {
             : " with memory for its %d MiB of state; start or add one".formatted(stateBytes >> 20));
   }
 
-  /** Names the keys that overload a task, which more partitions would not relieve. */
-  List<String> listHotKeyWarnings(JobSummary summary) {
-    List<String> warnings = new ArrayList<>();
-    for (TaskSummary task : summary.tasks()) {
-      TaskStatus status = statuses.get(new TaskId(job.id(), task.group(), task.partition()));
-      if (status != null && !status.hotKeys().isEmpty()) {
-        warnings.add(
-            "%s: task %s of job %s works %d%% of the time; its hottest keys are %s"
-                .formatted(
-                    task.node(),
-                    task.name(),
-                    job.name(),
-                    status.busyPermille() / 10,
-                    String.join(", ", status.hotKeys())));
-      }
-    }
-    return warnings;
-  }
-
-  /** Names the task at which input waits longest, unless a stall explains that already. */
-  Optional<String> findLagWarning(JobSummary summary) {
-    if (summary.stallCause() != null) {
-      return Optional.empty();
-    }
-    return summary.tasks().stream()
-        .filter(task -> task.lagMillis() > WARNING_LAG_MILLIS)
-        .max(Comparator.comparingLong(TaskSummary::lagMillis))
-        .map(
-            task -> {
-              int busyPercent =
-                  requireNonNull(statuses.get(new TaskId(job.id(), task.group(), task.partition())))
-                          .busyPermille()
-                      / 10;
-              return "%s: job %s is at least %d ms behind at %s; %s"
-                  .formatted(
-                      task.node(),
-                      job.name(),
-                      task.lagMillis(),
-                      task.name(),
-                      busyPercent > 50
-                          ? "CPU: its thread works " + busyPercent + "% of the time"
-                          : "network: its thread mostly waits");
-            });
+  /** Adds the stages that no fused stage feeds. */
+  private double sumInputRates(TaskStatus status) {
+    List<Channel> fusedChannels =
+        plan.findChain(status.task().groupId()).map(ChainPlan::fusedChannels).orElse(List.of());
+    return status.stageLoads().stream()
+        .filter(
+            load -> fusedChannels.stream().noneMatch(fused -> fused.toStage().equals(load.stage())))
+        .mapToDouble(StageLoad::recordsPerSecond)
+        .sum();
   }
 
   private TaskSummary summarizeTask(
@@ -276,7 +263,11 @@ final class JobSummarizer {
           0,
           0,
           0,
-          0);
+          0,
+          0,
+          0,
+          TimeShares.NONE,
+          List.of());
     }
     return new TaskSummary(
         name,
@@ -291,6 +282,14 @@ final class JobSummarizer {
         status.processedRecordCount(),
         status.queuedInputBytes(),
         status.retainedOutputBytes(),
-        status.computeTotalLagMillis());
+        status.stageLoads().stream()
+            .mapToLong(status::computeStageLagMillis)
+            .reduce(status.computeSharedLagMillis(), Math::max),
+        sumInputRates(status),
+        status.stageLoads().stream()
+            .mapToLong(load -> status.computeTotals(load).stateBytes())
+            .sum(),
+        status.time(),
+        status.hotKeys());
   }
 }

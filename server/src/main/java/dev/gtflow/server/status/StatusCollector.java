@@ -125,20 +125,32 @@ public final class StatusCollector {
     if (runningNodes.size() <= MAX_DIRECT_COUNT) {
       return collectDirectly(runningNodes);
     }
-    Set<NodeInfo> selection = Set.copyOf(runningNodes);
-    List<NodeInfo> allNodes = List.copyOf(cluster.getNodes());
     return mergeReports(
-        IntStream.iterate(0, index -> index < allNodes.size(), index -> index + RELAY_GROUP_SIZE)
-            .mapToObj(
-                index ->
-                    allNodes.stream()
-                        .skip(index)
-                        .limit(RELAY_GROUP_SIZE)
-                        .filter(selection::contains)
-                        .toList())
-            .filter(group -> !group.isEmpty())
-            .map(this::collectThroughRelay)
-            .toList());
+        listRelayGroups(runningNodes).stream().map(this::collectThroughRelay).toList());
+  }
+
+  /** Divides the running {@code nodes} into groups that are connected among themselves. */
+  List<List<NodeInfo>> listRelayGroups(Collection<NodeInfo> nodes) {
+    Set<NodeInfo> selection = Set.copyOf(nodes);
+    List<NodeInfo> allNodes = List.copyOf(cluster.getNodes());
+    return IntStream.iterate(0, index -> index < allNodes.size(), index -> index + RELAY_GROUP_SIZE)
+        .mapToObj(
+            index ->
+                allNodes.stream()
+                    .skip(index)
+                    .limit(RELAY_GROUP_SIZE)
+                    .filter(node -> node.isRunning() && selection.contains(node))
+                    .toList())
+        .filter(group -> !group.isEmpty())
+        .toList();
+  }
+
+  /** Returns the addresses of a group, first those from which this node has heard last. */
+  List<Peer> listRelays(List<NodeInfo> group) {
+    return group.stream()
+        .map(NodeInfo::address)
+        .sorted(Comparator.comparingLong(messenger::getLastReceiveNanos).reversed())
+        .toList();
   }
 
   /** Returns the reports of a bounded number of nodes, which need not be in the metadata. */
@@ -160,11 +172,7 @@ public final class StatusCollector {
 
   private CompletableFuture<Map<String, NodeReport>> collectThroughRelay(List<NodeInfo> group) {
     GetNodeReports request = new GetNodeReports(group.stream().map(NodeInfo::id).toList());
-    List<Peer> relays =
-        group.stream()
-            .map(NodeInfo::address)
-            .sorted(Comparator.comparingLong(messenger::getLastReceiveNanos).reversed())
-            .toList();
+    List<Peer> relays = listRelays(group);
     Function<Peer, CompletableFuture<Map<String, NodeReport>>> callRelay =
         relay ->
             messenger

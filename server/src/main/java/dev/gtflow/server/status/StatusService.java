@@ -1,15 +1,18 @@
 package dev.gtflow.server.status;
 
 import dev.gtflow.control.ControlPlane;
+import dev.gtflow.control.metadata.Failover;
 import dev.gtflow.protocol.admin.CheckHealth;
 import dev.gtflow.protocol.admin.CheckUpgradeSupport;
 import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.ClusterStatus.FailoverSummary;
 import dev.gtflow.protocol.admin.ClusterStatus.FaultTolerance;
+import dev.gtflow.protocol.admin.ClusterStatus.MovedTask;
 import dev.gtflow.protocol.admin.ClusterStatus.NodeSummary;
 import dev.gtflow.protocol.admin.DiskUsage;
 import dev.gtflow.protocol.admin.GetStatus;
 import dev.gtflow.protocol.admin.JobSummary;
+import dev.gtflow.protocol.admin.StageHistory;
 import dev.gtflow.protocol.auth.Authenticator;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
@@ -26,6 +29,7 @@ import dev.gtflow.server.access.Caller;
 import dev.gtflow.storage.node.Storage;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -43,6 +47,7 @@ public final class StatusService {
   private final StatusCollector collector;
   private final Supplier<List<ServerAddress>> knownServers;
   private final ToleranceCalculator tolerances;
+  private final HistoryService history;
   private CompletableFuture<ClusterStatus> latestStatus = CompletableFuture.completedFuture(null);
 
   /** {@code knownServers} does not depend on the metadata, which a starting node lacks. */
@@ -51,6 +56,7 @@ public final class StatusService {
       ControlPlane control,
       Storage storage,
       StatusCollector collector,
+      Supplier<List<TaskStatus>> localTasks,
       Supplier<List<ServerAddress>> knownServers,
       Authenticator authenticator) {
     this.knownServers = knownServers;
@@ -58,6 +64,7 @@ public final class StatusService {
     this.control = control;
     this.collector = collector;
     tolerances = new ToleranceCalculator(control, storage);
+    history = new HistoryService(services, collector, localTasks);
     services
         .metrics()
         .gauge(
@@ -112,6 +119,10 @@ public final class StatusService {
     return latestStatus;
   }
 
+  public CompletableFuture<List<StageHistory>> getHistory() {
+    return history.collectHistory();
+  }
+
   /** Returns the spelling of a constant in a status, such as {@code read-only}. */
   static String formatConstant(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
@@ -157,35 +168,33 @@ public final class StatusService {
             (nodeId, cause) ->
                 warnings.add(
                     nodeId + ": slow, so it gets no tasks until it passes a test; " + cause));
-    List<JobSummary> jobs = new ArrayList<>();
+    Map<Long, JobSummary> jobs = new LinkedHashMap<>();
     for (JobInfo job : cluster.getJobs()) {
-      JobSummarizer summarizer = new JobSummarizer(cluster, job, taskStatuses);
-      JobSummary summary =
-          summarizer.summarizeJob(
-              reports.values().stream()
-                  .map(report -> report.partitionings().get(job.id()))
-                  .filter(Objects::nonNull)
-                  .toList());
-      jobs.add(summary);
-      summarizer.findLagWarning(summary).ifPresent(warnings::add);
-      warnings.addAll(summarizer.listHotKeyWarnings(summary));
+      jobs.put(
+          job.id(),
+          new JobSummarizer(cluster, job, taskStatuses)
+              .summarizeJob(
+                  reports.values().stream()
+                      .map(report -> report.partitionings().get(job.id()))
+                      .filter(Objects::nonNull)
+                      .toList()));
     }
-    boolean hasMajority =
+    int spareVoterCount =
         control
-                .getVoters()
-                .countSpareVoters(
-                    cluster.getServers().stream()
-                        .filter(node -> reports.containsKey(node.id()))
-                        .toList())
-            >= 0;
+            .getVoters()
+            .countSpareVoters(
+                cluster.getServers().stream()
+                    .filter(node -> reports.containsKey(node.id()))
+                    .toList());
     // Without a majority, no controller can record that a node is down.
-    String silentState = hasMajority ? "unreachable" : formatConstant(NodeState.DOWN);
+    String silentState = spareVoterCount >= 0 ? "unreachable" : formatConstant(NodeState.DOWN);
     String leaderId = control.findLeaderId().orElse("");
     return new ClusterStatus(
         cluster.getLocalNodeId(),
         control.isConnected(),
         services.clock().getTimeMillis(),
         tolerance,
+        Math.max(0, -spareVoterCount),
         warnings,
         cluster.getNodes().stream()
             .map(
@@ -200,7 +209,7 @@ public final class StatusService {
                             ? reports.get(node.id()).disk()
                             : DiskUsage.UNKNOWN))
             .toList(),
-        jobs,
+        List.copyOf(jobs.values()),
         control.getRecentFailovers().stream()
             .map(
                 failover ->
@@ -208,8 +217,22 @@ public final class StatusService {
                         failover.timeMillis(),
                         failover.nodeId(),
                         failover.cause(),
-                        failover.taskCount()))
+                        failover.taskCount(),
+                        listMovedTasks(failover, jobs)))
             .toList());
+  }
+
+  private static List<MovedTask> listMovedTasks(Failover failover, Map<Long, JobSummary> jobs) {
+    Set<TaskId> movedIds = Set.copyOf(failover.tasks());
+    List<MovedTask> moved = new ArrayList<>();
+    jobs.forEach(
+        (jobId, job) ->
+            job.tasks().stream()
+                .filter(
+                    task -> movedIds.contains(new TaskId(jobId, task.group(), task.partition())))
+                .map(task -> new MovedTask(job.name(), task.name(), task.node(), task.state()))
+                .forEach(moved::add));
+    return moved;
   }
 
   private static boolean hasIntactDisk(boolean hasImpairedWrites, DiskUsage disk) {

@@ -12,4 +12,9 @@ public interface ReadWaiter {
   default <T> T runRead(Function<Runnable, T> read) {
     return read.apply(() -> {});
   }
+
+  /** Runs work that moves keys between memory and the runs, whose time is not that of job code. */
+  default void runTransfer(Runnable transfer) {
+    transfer.run();
+  }
 }
