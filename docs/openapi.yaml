@@ -68,6 +68,84 @@ paths:
                   records: { type: array, items: {} }
                   cursor: { type: string }
         default: { $ref: "#/components/responses/Error" }
+  /v1/jobs/{job}/sinks/{sink}/groups:
+    get:
+      operationId: listGroups
+      summary: The sink's reader groups, with their present lag. Needs the read token.
+      parameters:
+        - { name: job, in: path, required: true, schema: { type: string } }
+        - { name: sink, in: path, required: true, schema: { type: string } }
+      responses:
+        "200":
+          description: The groups by name.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  groups: { type: array, items: { $ref: "#/components/schemas/GroupSummary" } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/jobs/{job}/sinks/{sink}/groups/{group}:
+    parameters: &groupParameters
+      - { name: job, in: path, required: true, schema: { type: string } }
+      - { name: sink, in: path, required: true, schema: { type: string } }
+      - { name: group, in: path, required: true, schema: { type: string } }
+    delete:
+      operationId: deleteGroup
+      summary: Deletes a group. 409 group_active if it has members. Needs the administration token.
+      responses: &groupResponses
+        "200": { description: The change is durable. }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/jobs/{job}/sinks/{sink}/groups/{group}/reset:
+    parameters: *groupParameters
+    post:
+      operationId: resetGroup
+      summary: Creates a group, or moves one without members. Needs the administration token.
+      parameters:
+        - name: to
+          in: query
+          required: true
+          description: start, end, or a commit time such as 2027-01-31T00:00:00Z.
+          schema: { type: string }
+      responses: *groupResponses
+  /v1/jobs/{job}/sinks/{sink}/groups/{group}/poll:
+    parameters: *groupParameters
+    post:
+      operationId: pollGroup
+      summary: Commits a member's last page, and reads its next. 409 member_superseded after its timeout.
+      parameters:
+        - name: waitMillis
+          in: query
+          description: How long to wait for records, up to a third of the timeout.
+          schema: { type: integer, minimum: 0 }
+        - name: timeoutMillis
+          in: query
+          description: The member loses its keys unless its next request arrives within this time.
+          schema: { type: integer, minimum: 2000, maximum: 600000, default: 6000 }
+      requestBody: &receipt
+        description: The receipt of the member's last poll. An empty body joins the group.
+        content:
+          text/plain:
+            schema: { type: string }
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  records: { type: array, items: {} }
+                  receipt: { type: string }
+                  atEnd: { type: boolean }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/jobs/{job}/sinks/{sink}/groups/{group}/leave:
+    parameters: *groupParameters
+    post:
+      operationId: leaveGroup
+      summary: Commits a member's last page, and frees its keys.
+      requestBody: *receipt
+      responses: *groupResponses
   /v1/jobs/{job}/stages/{stage}/state/{key}:
     parameters:
       - { name: job, in: path, required: true, schema: { type: string } }
@@ -242,6 +320,14 @@ components:
         lagMillis: { type: integer, format: int64 }
         backlogBytes: { type: integer, format: int64 }
         cause: { type: string }
+    GroupSummary:
+      type: object
+      properties:
+        sink: { type: string }
+        name: { type: string }
+        members: { type: integer }
+        lagRecords: { type: integer, format: int64 }
+        trimmed: { type: boolean, description: Whether records that it has not read were deleted. }
     StageSummary:
       type: object
       properties:

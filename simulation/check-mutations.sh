@@ -90,6 +90,19 @@ check_mutation rollback_is_ignored DiskClaim \
 check_mutation foreign_cluster_is_accepted ProcessIdentity \
   'boolean isForeign =' 'boolean isForeign = false &&'
 
+check_mutation group_accepts_superseded_commit ReaderGroup \
+  'if (index < 0) {' 'if (index < 0) { if (true) continue;'
+check_mutation group_revokes_busy_member ReaderGroup \
+  'request.mode() == SyncMember.Mode.IDLE &&' ''
+check_mutation group_commits_before_the_caller AsyncGroupReader \
+  'isIdle ? readers.listPositionsBefore(List.of()) : List.of()' 'readers.listPositionsBefore(List.of())'
+check_mutation group_joins_unequal_cursors RangeCursors \
+  '&& !isEqual' '&& false'
+check_mutation group_commit_is_not_stored GroupTable \
+  'changedIds.add(before.id());' ''
+check_mutation group_member_keeps_dead_leases ReaderGroup \
+  'contact.silentMillis >= member.timeoutMillis' 'false'
+
 options=(--jobs CHANNEL_TYPES --faults REPARTITION)
 check_mutation merge_keeps_highest_producer_position ProducerImport \
   '.min(Comparator' '.max(Comparator'
@@ -268,9 +281,9 @@ check_mutation stream_checksum_is_ignored StreamVerifier \
 check_mutation token_coverage_is_ignored ProducerSequence \
   'storedSequence < piece.value()' 'false'
 
-# No seed's reader falls behind the retention, trims, or continues in a restored job.
+# No seed's reader falls behind the retention, trims, continues in a restored job, or shares a changing partition without keys.
 run_seeds() {
-  mvn -B -q -Dquick -pl simulation -am test -Dtest='RangeReaderTest,RangeLeftoverTest,SinkKeyTest' -Dsurefire.failIfNoSpecifiedTests=false
+  mvn -B -q -Dquick -pl simulation -am test -Dtest='RangeReaderTest,RangeLeftoverTest,SinkKeyTest,ReaderGroupTest' -Dsurefire.failIfNoSpecifiedTests=false
 }
 check_mutation deleted_range_hides_a_gap ReadPositions \
   'offset != ReadRequest.EARLIEST && offset < deleted.endOffset()' 'false'
@@ -280,6 +293,14 @@ check_mutation trim_ignores_other_readers SinkTrimmer \
   '.min(Comparator' '.max(Comparator'
 check_mutation restored_cursor_trusts_empty_children RestoredCursors \
   'if (cursor.offsets().getOrDefault(task, 0L) > 0) {' 'if (true) {'
+check_mutation group_slices_change_generations_alone SliceReaders \
+  'other.generationId() >= task.groupId()' 'true'
+check_mutation group_slice_skips_uncommitted_keyless_records SliceReaders \
+  'position.getOffset(task) >= endOffset' 'true'
+check_mutation group_slice_takes_keyless_records_early SliceReaders \
+  'position.hasBegun(task, range)' 'true'
+check_mutation group_member_ends_beside_a_dead_one ReaderGroup \
+  'getContact(other).lastNumber > joinNumber' 'true'
 check_mutation keys_change_readers_silently AsyncReader \
   '&& !selection.acceptsDisorder()' '&& false'
 

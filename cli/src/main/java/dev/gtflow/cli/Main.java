@@ -38,6 +38,7 @@ import picocli.CommandLine.Option;
       SendCommand.class,
       FlushCommand.class,
       ReadCommand.class,
+      GroupCommand.class,
       StatusCommand.class,
       StateCommand.class,
       TokenCommand.class,

@@ -63,7 +63,7 @@ public final class AsyncReader {
 
   private final FirstOffsets firstOffsets;
 
-  private JobEndpoints.@Nullable Endpoint sink;
+  JobEndpoints.@Nullable Endpoint sink;
   private PartitionSelection selection = PartitionSelection.ALL;
   private ReadGate gate = ReadGate.OPEN;
   private ReaderOptions options;
@@ -72,7 +72,7 @@ public final class AsyncReader {
   private CompletableFuture<?> cursorLookup = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> offsetLookup = CompletableFuture.completedFuture(null);
   @Nullable SinkConversion conversion;
-  private int generationIndex;
+  int generationIndex;
   private long scannedRevision;
   private boolean mayFirstRequestWait = true;
   private boolean hasReturnedRecords;

@@ -10,6 +10,8 @@ import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.group.GroupId;
+import dev.gtflow.protocol.group.GroupSummary;
 import dev.gtflow.protocol.ingest.ListProducersRequest;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.ProducerSummary;
@@ -91,6 +93,45 @@ public final class GtflowClient implements AutoCloseable {
           AsyncReader reader = new AsyncReader(connection, jobName, sinkName, options);
           return reader.whenOpen().thenApply(unused -> new SinkReader(bridge, loop, reader));
         });
+  }
+
+  /** Joins a reader group of a sink. A new group starts at the oldest stored records. */
+  public GroupReader joinGroup(
+      String jobName, String sinkName, String groupName, GroupOptions options) {
+    return callWithGroups(
+        jobName,
+        sinkName,
+        groups -> {
+          AsyncGroupReader reader =
+              new AsyncGroupReader(
+                  groups.routes(), jobName, new GroupId(sinkName, groupName), options);
+          return reader.whenOpen().thenApply(unused -> new GroupReader(bridge, loop, reader));
+        });
+  }
+
+  /** Returns the reader groups of a sink by name, with their present lag. */
+  public List<GroupSummary> listGroups(String jobName, String sinkName) {
+    return callWithGroups(jobName, sinkName, groups -> groups.listGroups(sinkName));
+  }
+
+  /** Creates a reader group, or moves one that has no members. Needs an administration token. */
+  public void resetGroup(String jobName, String sinkName, String groupName, GroupStart start) {
+    callWithGroups(
+        jobName, sinkName, groups -> groups.resetGroup(new GroupId(sinkName, groupName), start));
+  }
+
+  /** Deletes a reader group that has no members. Needs an administration token. */
+  public void deleteGroup(String jobName, String sinkName, String groupName) {
+    callWithGroups(
+        jobName, sinkName, groups -> groups.deleteGroup(new GroupId(sinkName, groupName)));
+  }
+
+  /**
+   * Returns a reader group's committed cursors, each for a hash range, as for {@link #trimSink}.
+   */
+  public List<Cursor> listGroupCursors(String jobName, String sinkName, String groupName) {
+    return callWithGroups(
+        jobName, sinkName, groups -> groups.listCursors(new GroupId(sinkName, groupName)));
   }
 
   /** Returns text that differs for every deployment of a job, on this or any other cluster. */
@@ -251,6 +292,14 @@ public final class GtflowClient implements AutoCloseable {
   private static NetworkSettings createNetworkSettings(ClientConfig config) {
     return NetworkSettings.forClient(
         config.token(), config.tlsAuthority().map(TlsSettings::forClient).orElse(null));
+  }
+
+  private <T> T callWithGroups(
+      String jobName, String sinkName, Function<ReaderGroups, CompletableFuture<T>> action) {
+    return callWithRoutes(
+        jobName,
+        routes ->
+            routes.whenEndpointResolved(sinkName).thenApply(ReaderGroups::new).thenCompose(action));
   }
 
   private <T> T callWithRoutes(

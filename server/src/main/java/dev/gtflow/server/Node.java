@@ -43,6 +43,8 @@ import dev.gtflow.server.artifact.JobCodeCache;
 import dev.gtflow.server.backup.BackupService;
 import dev.gtflow.server.backup.BookmarkPlugin;
 import dev.gtflow.server.backup.CopyableLogs;
+import dev.gtflow.server.group.LagMonitor;
+import dev.gtflow.server.group.ReaderGroupPlugin;
 import dev.gtflow.server.identity.HostMarker;
 import dev.gtflow.server.identity.IdentityService;
 import dev.gtflow.server.inspect.StateService;
@@ -156,6 +158,7 @@ public final class Node {
     JobBuilder builder = new JobBuilder(environment, artifactLoader);
     artifactHost = new ArtifactHost(services);
     codeCache = new JobCodeCache(cluster, artifacts, builder);
+    LagMonitor groupLags = new LagMonitor(services, connection);
     taskHost =
         new TaskHost(
             services,
@@ -172,6 +175,7 @@ public final class Node {
                 new SinkSourcePlugin(services, connection),
                 new BookmarkPlugin(messenger, environment.getMemoryBudget()),
                 new EntryNodePlugin(services),
+                new ReaderGroupPlugin(services, groupLags),
                 new RelayPlugin(
                     connection,
                     cluster,

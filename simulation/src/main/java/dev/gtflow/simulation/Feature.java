@@ -69,6 +69,9 @@ enum Feature {
   CHAINED_PARTIAL_CHUNK("client.FetchedChunk#createCursorAfter"),
   CHAINED_IMPORT("server.upstream.SourcePositions#importPosition"),
   CHAINED_HOLD("server.upstream.ConsumerProgress#findNextOffset"),
+  GROUP_COMMIT("server.group.ReaderGroup#tryCommit"),
+  GROUP_SLICE_JOIN("client.RangeCursors#joinCursors"),
+  GROUP_SUPERSEDED("protocol.group.GroupErrors#createSupersededError"),
   BROADCAST_TABLE("runtime.chain.MarkTracker#storeRow");
 
   /** Features that some run of a large batch must reach together. */
@@ -94,6 +97,8 @@ enum Feature {
           Set.of(PARENT_IMPORT, IDLE_TIMER, DEAD_LETTER),
           Set.of(CHAINED_IMPORT, CHAINED_PARTIAL_CHUNK, PARENT_IMPORT, STATE_MIGRATION),
           Set.of(CHAINED_IMPORT, BACKUP_RESTORE),
+          Set.of(GROUP_SUPERSEDED, GROUP_SLICE_JOIN, PARENT_IMPORT),
+          Set.of(GROUP_SUPERSEDED, STATE_IMPORT),
           Set.of(BROADCAST_TABLE, STATE_MIGRATION));
 
   /** A method of any signature. */

@@ -3,6 +3,7 @@ package dev.gtflow.simulation;
 import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.client.SinkBatch;
+import dev.gtflow.simulation.JobHistory.SinkRead;
 import dev.gtflow.simulation.jobs.GeneratedInput;
 import dev.gtflow.simulation.jobs.GeneratedJob;
 import dev.gtflow.simulation.jobs.GeneratedJob.SinkModel;
@@ -50,6 +51,13 @@ final class GeneratedJobHistory implements JobHistory {
             item.key(), unused -> new long[GeneratedJob.SOURCES.size()]);
     int index = GeneratedJob.SOURCES.indexOf(sourceName);
     sequences[index] = Math.max(sequences[index], item.sequence());
+  }
+
+  @Override
+  public List<String> listOrderKeys(String sinkName, SinkBatch batch) {
+    return getCheck(sinkName).model.isOrdered()
+        ? batch.decode(Item.OUTPUT.codec()).stream().map(Item::key).toList()
+        : List.of();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.gtflow.simulation;
 
 import dev.gtflow.client.SinkBatch;
+import dev.gtflow.simulation.JobHistory.SinkRead;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -62,6 +63,15 @@ final class History implements JobHistory {
   public SinkRead startRead(String sinkName) {
     Sink sink = Sink.parseName(sinkName);
     return sink == RetainedRead.SINK ? new RetainedRead(this) : batch -> recordRead(sink, batch);
+  }
+
+  @Override
+  public List<String> listOrderKeys(String sinkName, SinkBatch batch) {
+    Sink sink = Sink.parseName(sinkName);
+    return batch.decode(StampedEvent.OUTPUT.codec()).stream()
+        .filter(event -> sink != Sink.UNORDERED)
+        .map(event -> sink == Sink.LEDGER ? event.getAccount() : event.key())
+        .toList();
   }
 
   Set<String> getKeys() {

@@ -38,6 +38,11 @@ interface JobHistory {
 
   SinkRead startRead(String sinkName);
 
+  /** Returns the key by which each record is ordered, or nothing if the sink has no order. */
+  default List<String> listOrderKeys(String sinkName, SinkBatch batch) {
+    return List.of();
+  }
+
   /** Returns the number of offsets of the sink that any reader has seen. */
   long getRecordCount(String sinkName);
 

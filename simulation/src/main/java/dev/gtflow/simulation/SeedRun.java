@@ -57,6 +57,9 @@ final class SeedRun {
     simulator.setMaxDiskReadDelay(plan.maxReadDelay());
     recordDrawnFeatures();
     workload = new Workload(simulator, plan.shape(), new Workload.Options("", job));
+    if (random.nextBoolean()) {
+      workload.enableReaderGroup();
+    }
     injector = new FaultInjector(simulator, workload);
     schedule = injector.getSchedule();
   }
@@ -100,6 +103,7 @@ final class SeedRun {
     workload.awaitCommand();
     workload.auditState();
     long recordCount = workload.verifyStoredOutput();
+    workload.verifyReaderGroup();
     recordFeatureIf(workload.awaitRangeChanges() >= 100, Feature.HUNDRED_RANGE_CHANGES);
     if (faults.contains(Fault.CLUSTER_RESTORE)) {
       new ClusterRestore(schedule.getSimulator(), schedule.getWorkload())

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
 import dev.gtflow.client.ReaderOptions;
+import dev.gtflow.client.SinkBatch;
 import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.protocol.auth.TokenScope;
 import dev.gtflow.protocol.auth.TokenScope.Access;
@@ -54,11 +55,13 @@ final class Workload {
   private final List<RangeChanger> rangeChangers = new ArrayList<>();
   private @Nullable PartitionReaders partitionReaders;
   private @Nullable TokenRotator tokenRotator;
+  private @Nullable GroupMembers groupMembers;
   private @Nullable ReaderClient reader;
   private @Nullable HttpProducerClient httpProducer;
   private Duration recordCost = Duration.ZERO;
   private long slowdownEndNanos;
   private long checkCount;
+  private boolean hasReaderGroup;
 
   /** Starts the cluster and the deployment. The clients attach once that has finished. */
   Workload(Simulator simulator, ClusterShape shape) {
@@ -126,11 +129,13 @@ final class Workload {
     return producers;
   }
 
-  /** Returns the addresses of the producers' and the reader's present processes. */
+  /** Returns the addresses of the producers' and the readers' present processes. */
   List<Peer> listClientAddresses() {
-    return Stream.concat(
+    return Stream.of(
             producers.stream().map(ProducerClient::getAddress),
-            Stream.ofNullable(reader).map(ReaderClient::getAddress))
+            Stream.ofNullable(reader).map(ReaderClient::getAddress),
+            Stream.ofNullable(groupMembers).flatMap(members -> members.listAddresses().stream()))
+        .flatMap(addresses -> addresses)
         .toList();
   }
 
@@ -166,13 +171,33 @@ final class Workload {
   private void startRangeClients(JobInfo deployed) {
     RandomGenerator random = simulator.createRandom();
     new BookmarkClient(cluster, inputs.get(0), random);
+    partitionReaders =
+        new PartitionReaders(cluster, history, chooseCompleteSink(random), deployed, random);
+  }
+
+  /** Returns a sink that has no retention. */
+  private String chooseCompleteSink(RandomGenerator random) {
     List<String> sinks =
         history.listSinks().stream()
             .filter(sink -> !sink.equals(RetainedRead.SINK.getName()))
             .toList();
-    partitionReaders =
-        new PartitionReaders(
-            cluster, history, sinks.get(random.nextInt(sinks.size())), deployed, random);
+    return sinks.get(random.nextInt(sinks.size()));
+  }
+
+  /** Adds a reader group to the clients that attach. */
+  void enableReaderGroup() {
+    hasReaderGroup = true;
+  }
+
+  /** Requires the reader group to commit every record, and to have kept each key's order. */
+  void verifyReaderGroup() {
+    if (groupMembers != null) {
+      groupMembers.stopChanges();
+      waitUntilClear(groupMembers::findMissingRecords, OPERATION_TIMEOUT);
+      CompletableFuture<List<SinkBatch>> wholeSink = groupMembers.readWholeSink();
+      awaitOperation("the read of the group's sink", wholeSink);
+      groupMembers.checkOrder(wholeSink.join());
+    }
   }
 
   private void stopRangeChanges() {
@@ -282,6 +307,7 @@ final class Workload {
   /** Kills every client process, the administrator's too. */
   void stopClients() {
     requireNonNull(httpProducer).stopSending();
+    Optional.ofNullable(groupMembers).ifPresent(GroupMembers::stopChanges);
     cluster.killClients();
   }
 
@@ -386,6 +412,11 @@ final class Workload {
   private void attachClients() {
     if (reader == null) {
       reader = new ReaderClient(cluster, history, ReaderOptions.FOLLOW);
+      if (hasReaderGroup) {
+        groupMembers =
+            new GroupMembers(
+                simulator, cluster, history, chooseCompleteSink(simulator.createRandom()));
+      }
     }
     // Input that is sent again would hide what a backup lacks.
     if (history.findMissingOutput().isPresent()) {

@@ -73,18 +73,19 @@ final class RangeTestJob {
   private Duration recordCost = Duration.ZERO;
 
   RangeTestJob(int partitionCount, Map<String, Long> retentionMillis) {
-    this(partitionCount, retentionMillis, null);
+    this(
+        new DeployOptions(Map.of(), Optional.of(partitionCount), Map.of(), true, retentionMillis),
+        null);
   }
 
   /** {@code replacement}, unless null, runs in place of the counting job. */
-  RangeTestJob(int partitionCount, Map<String, Long> retentionMillis, @Nullable Job replacement) {
+  RangeTestJob(DeployOptions options, @Nullable Job replacement) {
     simulator = new Simulator(1);
     job =
         new DeployedJob(
             simulator,
             replacement != null ? replacement : (pipeline, parameters) -> buildJob(pipeline),
-            new DeployOptions(
-                Map.of(), Optional.of(partitionCount), Map.of(), true, retentionMillis));
+            options);
     cluster = job.getCluster();
     admin = cluster.startAdminClient();
   }
@@ -164,6 +165,10 @@ final class RangeTestJob {
     await(
         admin.changeRange(
             NAME, SINK, RangeStep.Begin.createMerge(entries.get(index), entries.get(index + 1))));
+  }
+
+  void repartitionJob(int partitionCount) {
+    await(admin.repartitionJob(NAME, Optional.of(partitionCount), Map.of()));
   }
 
   void waitForLayout(Predicate<RangeLayout> condition) {

@@ -13,7 +13,9 @@ import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.format.RecordFormat;
 import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.client.producer.RecordBuffer;
+import dev.gtflow.protocol.admin.DeployOptions;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Jobs that copy lines of the form "key,round" to a sink, which knows their keys in different ways.
@@ -32,7 +34,13 @@ enum SinkShape {
   public record Line(String key, int round) {}
 
   RangeTestJob deployJob(int partitionCount) {
-    return new RangeTestJob(partitionCount, Map.of(), (pipeline, parameters) -> buildJob(pipeline));
+    return deployJob(partitionCount, /* isFused= */ true);
+  }
+
+  RangeTestJob deployJob(int partitionCount, boolean isFused) {
+    return new RangeTestJob(
+        new DeployOptions(Map.of(), Optional.of(partitionCount), Map.of(), isFused, Map.of()),
+        (pipeline, parameters) -> buildJob(pipeline));
   }
 
   /** Sends one line for each key. */

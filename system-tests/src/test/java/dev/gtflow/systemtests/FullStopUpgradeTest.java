@@ -162,7 +162,7 @@ class FullStopUpgradeTest {
     return cluster.getNodes().get(random.nextInt(cluster.getNodes().size()));
   }
 
-  private static void waitUntil(Callable<Boolean> condition) throws Exception {
+  static void waitUntil(Callable<Boolean> condition) throws Exception {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     while (!condition.call()) {
       assertThat(deadlineNanos - System.nanoTime())

@@ -3,6 +3,7 @@ package dev.gtflow.cli.records;
 import dev.gtflow.client.Cursor;
 import dev.gtflow.protocol.system.DurableFiles;
 import java.io.IOException;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Passes records to a shell command, and moves the cursor only when that has exited with 0. */
@@ -10,7 +11,7 @@ final class CommandOutput implements RecordOutput {
   private final String commandLine;
   private final CursorFile cursorFile;
   private final boolean isFollowing;
-  private @Nullable Process process;
+  private @Nullable ShellCommand process;
 
   /** With {@code isFollowing} there is no end, so each write starts the command anew. */
   CommandOutput(String commandLine, CursorFile cursorFile, boolean isFollowing) {
@@ -27,18 +28,11 @@ final class CommandOutput implements RecordOutput {
     }
     cursorFile.getUnconfirmedFile().writeCursor(cursor);
     if (process == null) {
-      process =
-          new ProcessBuilder("sh", "-c", commandLine)
-              .inheritIO()
-              .redirectInput(ProcessBuilder.Redirect.PIPE)
-              .start();
+      process = ShellCommand.start(commandLine);
     }
-    try {
-      process.getOutputStream().write(lines);
-      process.getOutputStream().flush();
-    } catch (IOException e) {
-      int exitCode = process.onExit().join().exitValue();
-      throw discardProgress("exited with " + exitCode + " before it had read all records");
+    Optional<String> failure = process.writeInput(lines);
+    if (failure.isPresent()) {
+      throw discardProgress(failure.get());
     }
     if (isFollowing) {
       finishOutput();
@@ -50,11 +44,10 @@ final class CommandOutput implements RecordOutput {
     if (process == null) {
       return;
     }
-    process.getOutputStream().close();
-    int exitCode = process.onExit().join().exitValue();
+    Optional<String> failure = process.awaitExit();
     process = null;
-    if (exitCode != 0) {
-      throw discardProgress("exited with " + exitCode);
+    if (failure.isPresent()) {
+      throw discardProgress(failure.get());
     }
     DurableFiles.moveFile(cursorFile.getUnconfirmedFile().path(), cursorFile.path());
   }

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.gtflow.cli.options.ClientOptions;
 import dev.gtflow.client.ClientConfig;
 import dev.gtflow.client.Cursor;
+import dev.gtflow.client.GroupOptions;
+import dev.gtflow.client.GroupReader;
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkBatch;
@@ -88,15 +90,26 @@ public final class ReadCommand implements Callable<Integer> {
       description = "Read only the keys of these partitions, also after a repartitioning.")
   private Set<Integer> partitions = new TreeSet<>();
 
+  @Option(
+      names = "--group",
+      paramLabel = "NAME",
+      description =
+          "Share the sink with other readers of this name. The cluster stores their position.")
+  private @Nullable String groupName;
+
   private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
   private volatile boolean isStopRequested;
 
   @Override
   public Integer call() throws IOException {
     ClientConfig config = clientOptions.loadConfig();
+    if (groupName != null) {
+      readAsMember(config, groupName);
+      return 0;
+    }
     if (cursorPath == null) {
       if (commandLine != null) {
-        throw new ParameterException(command.commandLine(), "--exec needs --cursor");
+        throw new ParameterException(command.commandLine(), "--exec needs --cursor or --group");
       }
       readSink(config, Optional.empty(), this::printRecords);
       return 0;
@@ -115,6 +128,46 @@ public final class ReadCommand implements Callable<Integer> {
     return 0;
   }
 
+  private void readAsMember(ClientConfig config, String name) throws IOException {
+    if (cursorPath != null || startTime != null || !partitions.isEmpty()) {
+      throw new ParameterException(
+          command.commandLine(),
+          "--group cannot be combined with --cursor, --since or --partitions; set its position with \"gtflow group reset\"");
+    }
+    GroupRead.Output output = selectGroupOutput();
+    try (GtflowClient client = GtflowClient.connect(config);
+        GroupReader reader =
+            client.joinGroup(
+                jobName, sinkName, name, isFollowing ? GroupOptions.FOLLOW : GroupOptions.TO_END)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(this::stopAfterBatch));
+      new GroupRead(reader, output).deliverRecords(() -> isStopRequested);
+    } finally {
+      finished.complete(true);
+    }
+  }
+
+  private GroupRead.Output selectGroupOutput() throws IOException {
+    if (commandLine != null) {
+      return GroupRead.createCommandOutput(commandLine);
+    }
+    FileOutputStream stream = new FileOutputStream(FileDescriptor.out);
+    if (Files.isRegularFile(STANDARD_OUTPUT)) {
+      return GroupRead.createFileOutput(STANDARD_OUTPUT, stream.getChannel());
+    }
+    if (isOutputPipe()) {
+      System.err.println(
+          "gtflow: records count as processed once they are in the pipe, even if its reader then fails;"
+              + " to prevent that, append to a file (>> FILE), or run the consumer with --exec COMMAND");
+    }
+    return stream::write;
+  }
+
+  /** Call it only if the output is no regular file. */
+  private static boolean isOutputPipe() throws IOException {
+    return ((int) Files.getAttribute(STANDARD_OUTPUT, "unix:mode") & FILE_TYPE_MASK)
+        != CHARACTER_DEVICE_TYPE;
+  }
+
   private RecordOutput selectOutput(CursorFile cursorFile) throws IOException {
     if (commandLine != null) {
       return new CommandOutput(commandLine, cursorFile, isFollowing);
@@ -125,8 +178,7 @@ public final class ReadCommand implements Callable<Integer> {
           STANDARD_OUTPUT.toFile().getCanonicalFile().toPath(),
           new FileOutputStream(FileDescriptor.out).getChannel());
     }
-    int fileType = (int) Files.getAttribute(STANDARD_OUTPUT, "unix:mode") & FILE_TYPE_MASK;
-    boolean isPipe = fileType != CHARACTER_DEVICE_TYPE;
+    boolean isPipe = isOutputPipe();
     if (isPipe) {
       String message =
           "--cursor cannot tell whether the reader of a pipe has processed the records;"

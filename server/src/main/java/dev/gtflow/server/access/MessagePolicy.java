@@ -25,6 +25,9 @@ import dev.gtflow.protocol.backup.BookmarkRequest;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.group.ListGroups;
+import dev.gtflow.protocol.group.ReplaceGroup;
+import dev.gtflow.protocol.group.SyncMember;
 import dev.gtflow.protocol.identity.Membership;
 import dev.gtflow.protocol.ingest.BatchBundle;
 import dev.gtflow.protocol.ingest.FindUnlistedProducers;
@@ -121,6 +124,12 @@ public final class MessagePolicy {
         FindOffset.class,
         (caller, request) -> requireSink(caller, request.task(), request.sinkName()));
     addRule(
+        SyncMember.class,
+        (caller, request) -> requireSink(caller, request.task(), request.group().sinkName()));
+    addRule(
+        ListGroups.class,
+        (caller, request) -> requireSink(caller, request.task(), request.sinkName()));
+    addRule(
         AccessState.class,
         (caller, request) ->
             caller.requireAccess(
@@ -137,6 +146,7 @@ public final class MessagePolicy {
     addJobIdRule(RepartitionJob.class, request -> request.job().jobId());
     addJobIdRule(ChangeRange.class, request -> request.job().jobId());
     addJobIdRule(TrimRequest.class, request -> request.task().jobId());
+    addJobIdRule(ReplaceGroup.class, request -> request.task().jobId());
     addJobIdRule(RetireProducerRequest.class, request -> request.partition().task().jobId());
     addJobIdRule(ListProducersRequest.class, request -> request.partition().task().jobId());
     addJobIdRule(FindUnlistedProducers.class, request -> request.partition().task().jobId());

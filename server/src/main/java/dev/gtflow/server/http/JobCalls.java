@@ -6,6 +6,7 @@ import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.group.GroupErrors;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
@@ -31,6 +32,11 @@ record JobCalls(ClusterConnection connection, BooleanSupplier isIsolated) {
           Map.entry(ReadRequest.UNKNOWN_SINK, 404),
           Map.entry(ReadRequest.INVALID_CURSOR, 400),
           Map.entry(ReadRequest.CURSOR_TRIMMED, 410),
+          Map.entry(GroupErrors.INVALID_REQUEST, 400),
+          Map.entry(GroupErrors.UNKNOWN_GROUP, 404),
+          Map.entry(GroupErrors.SUPERSEDED, 409),
+          Map.entry(GroupErrors.GROUP_ACTIVE, 409),
+          Map.entry(GroupErrors.LIMIT_EXCEEDED, 429),
           Map.entry(ProducerErrors.RETIRED, 410),
           Map.entry(ProducerErrors.WRONG_PATH, 409),
           Map.entry(ProducerErrors.INPUT_MISMATCH, 409),

@@ -12,9 +12,10 @@ final class PageRead {
   /** Covers the blocks that are fetched for one page, and then its JSON. */
   static final int BULK_PAGE_BYTES = 8 << 20;
 
-  /** Starts a {@link SinkPage#read}. */
+  /** Starts a {@link SinkPage#read} or a {@link GroupPage#read}. */
   interface Fetcher {
-    CompletableFuture<SinkPage> fetchPage(Supplier<CompletableFuture<Void>> reserveMemory);
+    CompletableFuture<? extends JsonPage> fetchPage(
+        Supplier<CompletableFuture<Void>> reserveMemory);
   }
 
   private final Fetcher fetcher;
@@ -71,7 +72,7 @@ final class PageRead {
   }
 
   /** A page that has to wait for memory is dropped, and fetched again afterwards. */
-  private void renderPage(SinkPage page, int maxBytes) {
+  private void renderPage(JsonPage page, int maxBytes) {
     if (reserveMemory(maxBytes, this::fetchPage)) {
       continueWith(
           CompletableFuture.supplyAsync(() -> page.renderJson(maxBytes), jsonExecutor),

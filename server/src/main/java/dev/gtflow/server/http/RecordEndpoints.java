@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
 /** The HTTP endpoints that send lines to sources and read records from sinks. */
 public final class RecordEndpoints {
@@ -44,6 +45,7 @@ public final class RecordEndpoints {
 
   private final JobCalls calls;
   private final SinkPages pages;
+  private final GroupEndpoints groups;
 
   /** A node that is cut off must release its producers, or their keys would look idle. */
   private final JobCalls sendCalls;
@@ -57,9 +59,14 @@ public final class RecordEndpoints {
     calls = new JobCalls(connection);
     sendCalls = new JobCalls(connection, () -> !control.isConnected());
     pages = new SinkPages(environment, calls);
+    groups = new GroupEndpoints(calls, pages.getJsonLoop(), environment.createRandom());
   }
 
   public List<HttpRoute> listRoutes() {
+    return Stream.concat(listRecordRoutes().stream(), groups.listRoutes().stream()).toList();
+  }
+
+  private List<HttpRoute> listRecordRoutes() {
     return List.of(
         new HttpRoute(
                 "POST",
@@ -211,7 +218,7 @@ public final class RecordEndpoints {
     return text.equalsIgnoreCase("true");
   }
 
-  private static Optional<Long> findNumber(HttpCall call, String name) {
+  static Optional<Long> findNumber(HttpCall call, String name) {
     Optional<String> text = call.findQueryParameter(name);
     if (text.isPresent() && !text.get().matches("[0-9]{1,18}")) {
       throw createBadRequest(name + " must have 1 to 18 digits, got \"" + text.get() + "\"");
@@ -219,7 +226,7 @@ public final class RecordEndpoints {
     return text.map(Long::parseLong);
   }
 
-  private static HttpException createBadRequest(String message) {
+  static HttpException createBadRequest(String message) {
     return new HttpException(400, "bad_request", message);
   }
 }

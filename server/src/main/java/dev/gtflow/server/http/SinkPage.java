@@ -2,7 +2,6 @@ package dev.gtflow.server.http;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.gtflow.client.AsyncReader;
 import dev.gtflow.client.Cursor;
@@ -15,14 +14,9 @@ import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.protocol.wire.Bytes;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,20 +30,13 @@ import java.util.stream.Collectors;
  *
  * @param cursorFactory returns the cursor before the given last batches, on any thread
  */
-record SinkPage(List<SinkBatch> batches, Function<Collection<SinkBatch>, Cursor> cursorFactory) {
-  private static final JsonFactory JSON = new JsonFactory();
-
-  /** In encoded form; the JSON is several times larger. */
-  private static final int TARGET_PAGE_BYTES = 1 << 20;
-
+record SinkPage(List<SinkBatch> batches, Function<Collection<SinkBatch>, Cursor> cursorFactory)
+    implements JsonPage {
   /** How long a page with records waits for more: from slow partitions, or after a long poll. */
   private static final long SLOW_PARTITION_MILLIS = 2_000;
 
   private static final long LONG_POLL_LINGER_MILLIS = 10;
   private static final long LAGGING_PARTITION_MILLIS = 100;
-
-  /** The size of the JSON is checked after this many encoded bytes. */
-  private static final int RENDER_STEP_BYTES = 8 << 10;
 
   private static final long CATCH_UP_CHECK_MILLIS = 50;
 
@@ -112,28 +99,9 @@ record SinkPage(List<SinkBatch> batches, Function<Collection<SinkBatch>, Cursor>
                 Math::min));
   }
 
-  /** Renders the first records, until they exceed {@code maxBytes}, and the cursor after them. */
-  Bytes renderJson(int maxBytes) {
-    Deque<SinkBatch> rest = new ArrayDeque<>(batches);
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    try (JsonGenerator generator = JSON.createGenerator(output)) {
-      generator.writeStartObject();
-      generator.writeArrayFieldStart("records");
-      while (!rest.isEmpty() && output.size() < maxBytes) {
-        SinkBatch batch = rest.remove();
-        SinkBatch prefix = batch.takePrefix(RENDER_STEP_BYTES);
-        if (prefix.recordCount() < batch.recordCount()) {
-          rest.addFirst(batch.removePrefix(prefix));
-        }
-        prefix.writeJson(generator);
-      }
-      generator.writeEndArray();
-      generator.writeStringField("cursor", cursorFactory.apply(rest).encode());
-      generator.writeEndObject();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return Bytes.wrap(output.toByteArray());
+  @Override
+  public void writePosition(JsonGenerator generator, List<SinkBatch> rest) throws IOException {
+    generator.writeStringField("cursor", cursorFactory.apply(rest).encode());
   }
 
   private static final class Collector {

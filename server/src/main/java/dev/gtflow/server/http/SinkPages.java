@@ -61,6 +61,10 @@ final class SinkPages {
     cacheMemory = environment.getMemoryBudget().createShare().createShare();
   }
 
+  EventLoop getJsonLoop() {
+    return jsonLoop;
+  }
+
   CompletableFuture<Bytes> readPage(Query query, HttpCall call) {
     Read shared = sharedReads.get(query);
     Read read =

@@ -1,0 +1,205 @@
+package dev.gtflow.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.gtflow.client.AsyncGroupReader;
+import dev.gtflow.client.AsyncReader;
+import dev.gtflow.client.GroupOptions;
+import dev.gtflow.client.ReaderOptions;
+import dev.gtflow.client.SinkBatch;
+import dev.gtflow.client.route.RouteWatcher;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.group.GroupErrors;
+import dev.gtflow.protocol.group.GroupId;
+import dev.gtflow.protocol.net.Futures;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.simulator.SimulatedProcess;
+import dev.gtflow.simulator.Simulator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Follows one sink with a reader group, whose members join, leave, pause and die at random. They
+ * commit after random delays. {@link GroupHistory} checks what they get.
+ */
+final class GroupMembers {
+  private static final int MAX_MEMBER_COUNT = 5;
+  private static final long POLL_NANOS = MILLISECONDS.toNanos(300);
+  private static final long MAX_CHANGE_GAP_NANOS = SECONDS.toNanos(6);
+  private static final long MAX_PAUSE_NANOS = SECONDS.toNanos(10);
+
+  private final Simulator simulator;
+  private final SimulatedCluster cluster;
+  private final JobHistory job;
+  private final GroupId group;
+  private final GroupHistory history;
+  private final RandomGenerator random;
+  private final List<Member> members = new ArrayList<>();
+  private boolean isChanging = true;
+
+  GroupMembers(Simulator simulator, SimulatedCluster cluster, JobHistory job, String sinkName) {
+    this.simulator = simulator;
+    this.cluster = cluster;
+    this.job = job;
+    random = simulator.createRandom();
+    group = new GroupId(sinkName, "group");
+    history = new GroupHistory(group, batch -> job.listOrderKeys(sinkName, batch));
+    members.add(new Member());
+    changeMembers();
+  }
+
+  void stopChanges() {
+    isChanging = false;
+  }
+
+  List<Peer> listAddresses() {
+    return members.stream().map(member -> member.process.getAddress()).toList();
+  }
+
+  /** Describes records that other readers have seen, and that the group has not processed. */
+  Optional<String> findMissingRecords() {
+    long expectedCount = job.getRecordCount(group.sinkName());
+    return history.countProcessedRecords() >= expectedCount
+        ? Optional.empty()
+        : Optional.of(
+            "%s has committed %d of %d records"
+                .formatted(group, history.countProcessedRecords(), expectedCount));
+  }
+
+  /** Compares the deliveries with the order in which a reader of the whole sink gets each key. */
+  CompletableFuture<List<SinkBatch>> readWholeSink() {
+    AsyncReader reader =
+        new AsyncReader(
+            cluster.connect(cluster.startClient(Permission.READ)),
+            job.getJobName(),
+            group.sinkName(),
+            ReaderOptions.TO_END);
+    return collectBatches(reader, new ArrayList<>());
+  }
+
+  void checkOrder(List<SinkBatch> wholeSink) {
+    history.checkOrder(wholeSink);
+  }
+
+  private CompletableFuture<List<SinkBatch>> collectBatches(
+      AsyncReader reader, List<SinkBatch> batches) {
+    return reader
+        .readNext()
+        .thenComposeAsync(
+            batch -> {
+              batch.ifPresent(batches::add);
+              return batch.isEmpty()
+                  ? CompletableFuture.completedFuture(batches)
+                  : collectBatches(reader, batches);
+            },
+            action -> simulator.schedule(0, action));
+  }
+
+  private void changeMembers() {
+    if (!isChanging) {
+      return;
+    }
+    simulator.schedule(random.nextLong(MAX_CHANGE_GAP_NANOS), this::changeMembers);
+    if (random.nextInt(1, MAX_MEMBER_COUNT + 1) > members.size()) {
+      members.add(new Member());
+      return;
+    }
+    Member member = members.get(random.nextInt(members.size()));
+    if (member.process.isPaused()) {
+      return;
+    }
+    if (members.size() == 1 || random.nextInt(3) == 0) {
+      member.process.pause();
+      simulator.schedule(random.nextLong(MAX_PAUSE_NANOS), member.process::resume);
+      return;
+    }
+    members.remove(member);
+    if (random.nextBoolean()) {
+      member.process.kill();
+    } else {
+      member.isLeaving = true;
+    }
+  }
+
+  private final class Member {
+    final SimulatedProcess process = cluster.startClient(Permission.READ);
+    boolean isLeaving;
+
+    private final EventLoop loop = process.getMainLoop();
+    private GroupHistory.Transaction transaction = history.beginTransaction();
+
+    Member() {
+      RouteWatcher routes = cluster.connect(process).watchRoutes(job.getJobName());
+      Futures.onCompletion(
+          routes.whenEndpointResolved(group.sinkName()),
+          (resolved, cause) ->
+              pollBatches(
+                  new AsyncGroupReader(routes, job.getJobName(), group, GroupOptions.FOLLOW)));
+    }
+
+    private void pollBatches(AsyncGroupReader reader) {
+      if (isLeaving) {
+        Futures.onCompletion(
+            reader.close(), (unused, cause) -> simulator.schedule(0, process::kill));
+        return;
+      }
+      continueWith(
+          reader,
+          reader
+              .poll(POLL_NANOS, random.nextBoolean() ? 1 : 1 << 20)
+              .thenApply(transaction::addBatches),
+          hasRecords -> {
+            if (hasRecords && random.nextInt(3) == 0) {
+              pollBatches(reader);
+            } else {
+              loop.schedule(
+                  random.nextInt(8) == 0 ? random.nextLong(SECONDS.toNanos(1)) : 0,
+                  () -> commitBatches(reader));
+            }
+          });
+    }
+
+    private void commitBatches(AsyncGroupReader reader) {
+      transaction.startCommit();
+      continueWith(
+          reader,
+          reader.commit().thenRun(transaction::finishCommit),
+          unused -> {
+            transaction = history.beginTransaction();
+            pollBatches(reader);
+          });
+    }
+
+    /** A separate action, because a future would swallow a violation. */
+    private <T> void continueWith(
+        AsyncGroupReader reader, CompletableFuture<T> step, Consumer<T> action) {
+      Futures.onCompletion(
+          step,
+          (value, cause) ->
+              loop.execute(
+                  () -> {
+                    if (cause == null) {
+                      action.accept(value);
+                    } else if (RequestException.from(cause)
+                        .getCode()
+                        .equals(GroupErrors.SUPERSEDED)) {
+                      transaction = history.beginTransaction();
+                      pollBatches(reader);
+                    } else {
+                      throw new Violation(
+                          "a member of "
+                              + group
+                              + " failed: "
+                              + RequestException.from(cause).getMessage());
+                    }
+                  }));
+    }
+  }
+}
