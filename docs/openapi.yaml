@@ -308,6 +308,7 @@ components:
               producer: { type: string }
               completeBeforeMillis: { type: integer, format: int64, description: The least int64 if it has no mark yet. }
         laggingProducers: { type: array, items: { $ref: "#/components/schemas/LaggingProducer" } }
+        readerGroups: { type: array, items: { $ref: "#/components/schemas/GroupSummary" } }
         stages: { type: array, items: { $ref: "#/components/schemas/StageSummary" } }
         channels: { type: array, items: { $ref: "#/components/schemas/ChannelSummary" } }
         tasks: { type: array, items: { $ref: "#/components/schemas/TaskSummary" } }

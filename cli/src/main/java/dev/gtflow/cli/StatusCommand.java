@@ -112,6 +112,8 @@ final class StatusCommand implements Callable<Integer> {
         .forEach(progress -> output.println(TextTable.sanitizeText(progress.toString())));
     job.laggingProducers()
         .forEach(producer -> output.println(TextTable.sanitizeText(producer.describeLag())));
+    job.readerGroups()
+        .forEach(group -> output.println(TextTable.sanitizeText(group.describeLag())));
     if (job.bottleneck() != null) {
       Bottleneck bottleneck = job.bottleneck();
       output.printf(

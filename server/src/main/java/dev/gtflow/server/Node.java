@@ -200,7 +200,8 @@ public final class Node {
                     control.listNodesUnreachableFromClients(),
                     control.getCpuPercent(),
                     logs.listPinnedJobIds(),
-                    getPartitionings()));
+                    getPartitionings(),
+                    groupLags.collectSummaries()));
     statusService =
         new StatusService(
             services,

@@ -2,6 +2,8 @@ package dev.gtflow.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gtflow.client.SinkBatch;
+import dev.gtflow.simulation.JobHistory.SinkRead;
 import dev.gtflow.simulation.jobs.ChainedJobs;
 import dev.gtflow.simulation.jobs.ChainedJobs.PlainEntry;
 import dev.gtflow.simulation.jobs.ChainedJobs.Result;
@@ -73,6 +75,13 @@ final class ChainedHistory implements JobHistory {
     } else {
       acknowledgedEntries.add(new ResultId(entry.key(), entry.sequence()));
     }
+  }
+
+  @Override
+  public List<String> listOrderKeys(String sinkName, SinkBatch batch) {
+    return sinkName.equals(ChainedJobs.UNORDERED)
+        ? List.of()
+        : batch.decode(ChainedJobs.RESULTS).stream().map(ChainedJobs.Result::key).toList();
   }
 
   @Override

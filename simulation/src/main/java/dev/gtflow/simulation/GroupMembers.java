@@ -43,6 +43,7 @@ final class GroupMembers {
   private final RandomGenerator random;
   private final List<Member> members = new ArrayList<>();
   private boolean isChanging = true;
+  private boolean isSuspended;
 
   GroupMembers(Simulator simulator, SimulatedCluster cluster, JobHistory job, String sinkName) {
     this.simulator = simulator;
@@ -57,6 +58,11 @@ final class GroupMembers {
 
   void stopChanges() {
     isChanging = false;
+  }
+
+  /** A change of the members is input to the coordinator, which writes it. */
+  void setSuspended(boolean shouldSuspend) {
+    isSuspended = shouldSuspend;
   }
 
   List<Peer> listAddresses() {
@@ -107,6 +113,9 @@ final class GroupMembers {
       return;
     }
     simulator.schedule(random.nextLong(MAX_CHANGE_GAP_NANOS), this::changeMembers);
+    if (isSuspended) {
+      return;
+    }
     if (random.nextInt(1, MAX_MEMBER_COUNT + 1) > members.size()) {
       members.add(new Member());
       return;

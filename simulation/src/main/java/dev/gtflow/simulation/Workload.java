@@ -328,6 +328,7 @@ final class Workload {
 
   void resumeInput() {
     inputs.forEach(ProducerInput::resumeInput);
+    Optional.ofNullable(groupMembers).ifPresent(members -> members.setSuspended(false));
   }
 
   /** Requires all input, and new lines for every task, to reach every sink's reader in time. */
@@ -338,6 +339,7 @@ final class Workload {
   /** Waits for {@code otherObstacle} to clear, instead of for the running command. */
   void finishInput(Duration timeout, Supplier<Optional<String>> otherObstacle) {
     stopRangeChanges();
+    Optional.ofNullable(groupMembers).ifPresent(members -> members.setSuspended(true));
     inputs.forEach(ProducerInput::finishInput);
     awaitOutput(timeout, otherObstacle);
   }

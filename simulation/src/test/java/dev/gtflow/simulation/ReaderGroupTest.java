@@ -17,6 +17,7 @@ import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.group.GroupErrors;
 import dev.gtflow.protocol.group.GroupId;
 import dev.gtflow.protocol.group.GroupSummary;
+import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.route.RouteRequest;
@@ -134,6 +135,27 @@ class ReaderGroupTest {
     job.sendLines(producer);
 
     assertCounts(group.readToEnd(), 1, 1);
+  }
+
+  @Test
+  void statusAndMetricsShowTheLagAlsoAfterARestart() {
+    job.sendLines(producer);
+    group.readToEnd();
+    job.sendLines(producer);
+    job.cluster.getNodes().forEach(node -> node.getProcess().losePower());
+    job.cluster.getNodes().forEach(SimulatedNode::ensureRunning);
+    job.sendLines(producer);
+
+    job.simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(job.job.getSummary().readerGroups())
+        .containsExactly(new GroupSummary("out", "group", 0, 2 * KEY_COUNT, false));
+    assertThat(
+            job.cluster.getNodes().stream()
+                .flatMap(node -> node.getNode().getMetrics().collectSamples().stream()))
+        .filteredOn(sample -> sample.name().equals("gtflow_reader_group_lag_records"))
+        .extracting(Metrics.Sample::value)
+        .containsExactly(2.0 * KEY_COUNT);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.gtflow.protocol.admin;
 
+import dev.gtflow.protocol.group.GroupSummary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param bottleneck null while the job keeps up, or a task does not run
  * @param warnings the defects that an earlier release left: broken type rules, stale HTTP positions
  * @param recordCounts the dropped, held and late records that its running tasks report
+ * @param readerGroups as of a few seconds ago
  * @param tasks the tasks that run stages, upstream first
  * @param systemTasks the tasks that relay HTTP input and store the jar
  */
@@ -26,6 +28,7 @@ public record JobSummary(
     List<StageState> keyedState,
     List<EventTimeProgress> eventTimeProgress,
     List<LaggingProducer> laggingProducers,
+    List<GroupSummary> readerGroups,
     List<StageSummary> stages,
     List<ChannelSummary> channels,
     List<TaskSummary> tasks,

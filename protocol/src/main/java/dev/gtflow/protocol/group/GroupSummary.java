@@ -7,4 +7,14 @@ package dev.gtflow.protocol.group;
  * @param trimmed whether a trim or the retention has deleted records that it has not read
  */
 public record GroupSummary(
-    String sink, String name, int members, long lagRecords, boolean trimmed) {}
+    String sink, String name, int members, long lagRecords, boolean trimmed) {
+  public String describeLag() {
+    return "Reader group %s of sink %s: %d members, %d records behind%s"
+        .formatted(
+            name,
+            sink,
+            members,
+            lagRecords,
+            trimmed ? "; unread records were deleted, so reset it" : "");
+  }
+}

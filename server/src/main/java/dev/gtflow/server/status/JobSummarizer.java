@@ -29,6 +29,7 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.group.GroupSummary;
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.range.RangeLayout;
 import dev.gtflow.protocol.range.RangeMap;
@@ -64,7 +65,7 @@ final class JobSummarizer {
     this.statuses = statuses;
   }
 
-  JobSummary summarizeJob(List<Partitioning> partitioningReports) {
+  JobSummary summarizeJob(List<Partitioning> partitioningReports, List<GroupSummary> readerGroups) {
     List<TaskSummary> tasks = new ArrayList<>();
     List<TaskSummary> systemTasks = new ArrayList<>();
     for (TaskGroup group : job.groups()) {
@@ -116,6 +117,7 @@ final class JobSummarizer {
                 .map(statuses::get)
                 .filter(Objects::nonNull)
                 .flatMap(status -> status.laggingProducers().stream())),
+        readerGroups,
         plan.chains().stream()
             .flatMap(chain -> chain.stages().stream().map(stage -> summarizeStage(chain, stage)))
             .toList(),

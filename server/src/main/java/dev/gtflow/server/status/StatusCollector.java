@@ -6,6 +6,7 @@ import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.group.GroupSummary;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Peer;
@@ -58,6 +59,7 @@ public final class StatusCollector {
    * @param unreachableNodeIds the nodes that clients have reported to it
    * @param backupJobIds the jobs of which a backup pins logs on it
    * @param partitionings by job id, what it has decided as the leader
+   * @param readerGroups by job id, those that it coordinates
    */
   public record NodeReport(
       List<TaskStatus> tasks,
@@ -68,7 +70,8 @@ public final class StatusCollector {
       List<String> unreachableNodeIds,
       int cpuPercent,
       List<Long> backupJobIds,
-      Map<Long, Partitioning> partitionings) {}
+      Map<Long, Partitioning> partitionings,
+      Map<Long, List<GroupSummary>> readerGroups) {}
 
   private final ClusterView cluster;
   private final FailureReporter failureReporter;

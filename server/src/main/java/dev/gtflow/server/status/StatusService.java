@@ -1,5 +1,6 @@
 package dev.gtflow.server.status;
 
+import dev.gtflow.client.ReaderGroups;
 import dev.gtflow.control.ControlPlane;
 import dev.gtflow.control.metadata.Failover;
 import dev.gtflow.protocol.admin.CheckHealth;
@@ -177,7 +178,12 @@ public final class StatusService {
                   reports.values().stream()
                       .map(report -> report.partitionings().get(job.id()))
                       .filter(Objects::nonNull)
-                      .toList()));
+                      .toList(),
+                  cluster
+                      .findOwner(ReaderGroups.getCoordinatorTask(job.id()))
+                      .map(owner -> reports.get(owner.id()))
+                      .map(report -> report.readerGroups().get(job.id()))
+                      .orElse(List.of())));
     }
     int spareVoterCount =
         control
