@@ -15,6 +15,9 @@ public final class LeakDetector {
   /** Keeps the measurements of a large, legitimate table to a fifth of a task's time. */
   private static final int DELAY_FACTOR = 4;
 
+  /** A measurement allocates 1/64 of its limit, so a first one with this limit passes most. */
+  private static final long SMALL_OPERATOR_BYTES = 1 << 20;
+
   /** A measurement takes memory when little is free, so only one task runs one at a time. */
   private static final Lock MEASUREMENT_LOCK = new ReentrantLock();
 
@@ -63,8 +66,8 @@ public final class LeakDetector {
     long startNanos = nanoClock.getAsLong();
     operatorsByStage.forEach(
         (stageName, operator) -> {
-          if (new ObjectSizer(limit.byteCount()).measureBytes(operator, limit.byteCount())
-              > limit.byteCount()) {
+          if (exceedsSize(operator, Math.min(SMALL_OPERATOR_BYTES, limit.byteCount()))
+              && exceedsSize(operator, limit.byteCount())) {
             throw failureFactory.apply(
                 stageName,
                 new JobLimitError(
@@ -74,5 +77,9 @@ public final class LeakDetector {
         });
     long endNanos = nanoClock.getAsLong();
     nextCheckNanos = endNanos + DELAY_FACTOR * (endNanos - startNanos);
+  }
+
+  private static boolean exceedsSize(Object operator, long limitBytes) {
+    return new ObjectSizer(limitBytes).measureBytes(operator, limitBytes) > limitBytes;
   }
 }

@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.state;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.state.OrderedMapState;
@@ -18,8 +19,12 @@ final class OrderedMap<M, V> implements OrderedMapState<M, V> {
 
   private final SubkeyCodec subkeys;
 
+  /** A put then skips the id's varint, whose encoding and decoding are slow for a hash. */
+  private final boolean hasLongIds;
+
   OrderedMap(CollectionColumn column, Codec<M> idCodec, Codec<V> valueCodec) {
     this.column = column;
+    hasLongIds = Codecs.LONG.equals((Codec<?>) idCodec);
     this.idCodec = new StateCodec<>(column.store, idCodec);
     subkeys = new SubkeyCodec(List.of(idCodec.getSchema().kind()));
     this.valueCodec = new StateCodec<>(column.store, valueCodec);
@@ -39,7 +44,10 @@ final class OrderedMap<M, V> implements OrderedMapState<M, V> {
   @Override
   public void put(long position, M id, V value) {
     column.appendEntry(
-        subkeys.createSubkey(position, idCodec.encode(id)), valueCodec.encode(value));
+        hasLongIds
+            ? subkeys.createSubkey(position, (Long) id)
+            : subkeys.createSubkey(position, idCodec.encode(id)),
+        valueCodec.encode(value));
   }
 
   @Override

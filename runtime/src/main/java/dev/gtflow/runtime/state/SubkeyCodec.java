@@ -30,17 +30,26 @@ final class SubkeyCodec {
   /** Returns a view that is valid until the next call. */
   Text createSubkey(long position, Text id) {
     if (hasIntegerIds) {
-      long number = idDecoder.reset(id.getArray(), id.getOffset(), id.getLength()).readUnsigned();
-      int zeroCount = Long.numberOfLeadingZeros(number) / Byte.SIZE;
-      Subkeys.setPosition(subkeyBuffer, 0, position);
-      Words.setWord(subkeyBuffer, Long.BYTES, Long.reverseBytes(number << (Byte.SIZE * zeroCount)));
-      return Text.wrap(subkeyBuffer, 0, 2 * Long.BYTES - zeroCount);
+      return createIntegerSubkey(
+          position, idDecoder.reset(id.getArray(), id.getOffset(), id.getLength()).readUnsigned());
     }
     int length = Long.BYTES + id.getLength();
     byte[] subkey = length <= subkeyBuffer.length ? subkeyBuffer : new byte[length];
     Subkeys.setPosition(subkey, 0, position);
     System.arraycopy(id.getArray(), id.getOffset(), subkey, Long.BYTES, id.getLength());
     return Text.wrap(subkey, 0, length);
+  }
+
+  /** Equals {@link #createSubkey(long, Text)} with the encoding of {@code Codecs.LONG}. */
+  Text createSubkey(long position, long id) {
+    return createIntegerSubkey(position, (id << 1) ^ (id >> (Long.SIZE - 1)));
+  }
+
+  private Text createIntegerSubkey(long position, long varint) {
+    int zeroCount = Long.numberOfLeadingZeros(varint) / Byte.SIZE;
+    Subkeys.setPosition(subkeyBuffer, 0, position);
+    Words.setWord(subkeyBuffer, Long.BYTES, Long.reverseBytes(varint << (Byte.SIZE * zeroCount)));
+    return Text.wrap(subkeyBuffer, 0, 2 * Long.BYTES - zeroCount);
   }
 
   /** Appends the encoded id of {@code subkey}, and returns a view of all that was encoded. */

@@ -46,6 +46,9 @@ public final class ExtentRangeReader {
 
   private static final int MEAN_SAMPLE_COUNT = 64;
 
+  /** A wake-up costs nearly as much CPU time as a read, so each loop takes reads for this long. */
+  private static final long MAX_QUEUE_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
   private static final long NO_PAGE = -1;
 
   private record Read(ShardRange range, long deadlineNanos, Consumer<Shard> callback) {}
@@ -108,7 +111,7 @@ public final class ExtentRangeReader {
     return true;
   }
 
-  /** Each loop that takes a slow read wakes the next, so the depth follows the queue. */
+  /** Each loop that takes a read from a long queue wakes the next, so the depth follows it. */
   private void wakeLoop() {
     if (idleLoops.isEmpty() && loopCount < MAX_LOOP_COUNT) {
       idleLoops.push(environment.createLoop("range-read-" + loopCount++));
@@ -141,7 +144,9 @@ public final class ExtentRangeReader {
     if (pageNanos >= 0) {
       recordPageNanos(pageNanos);
     }
-    boolean isSlow = pageReads.isEmpty() || !arePagesCached();
+    boolean isSlow =
+        pageReads.isEmpty()
+            || pageReads.size() * meanPageNanos > (loopCount - idleLoops.size()) * MAX_QUEUE_NANOS;
     Read read = pageReads.isEmpty() ? bulkReads.poll() : pageReads.poll();
     if (read == null) {
       idleLoops.push(loop);
