@@ -33,6 +33,12 @@ final class BenchCommand implements Callable<Integer> {
   /** The share of a machine's memory that {@code gtflow node} gives to the heap. */
   private static final int HEAP_PERCENT = 60;
 
+  // On four cores, it selects the parallel collector for these heaps.
+  private static final int MIN_PARALLEL_HEAP_MIB = 512;
+  private static final int MAX_PARALLEL_HEAP_MIB = 1280;
+  private static final String PARALLEL_OPTIONS =
+      " -XX:+UseParallelGC -XX:ParallelGCThreads=4 -XX:-UseGCOverheadLimit";
+
   @Spec private CommandSpec spec;
 
   @Option(names = "--preset", description = "A large-state case: ${COMPLETION-CANDIDATES}.")
@@ -101,8 +107,14 @@ final class BenchCommand implements Callable<Integer> {
       return runBenchmark(clientConfigFile, null) ? 0 : 1;
     }
     if (benchmark.getMemoryLimitMib() > 0) {
-      String heap =
-          "-Xms192m -Xmn128m -Xmx" + benchmark.getMemoryLimitMib() * HEAP_PERCENT / 100 + "m";
+      int heapMib = benchmark.getMemoryLimitMib() * HEAP_PERCENT / 100;
+      boolean isParallel =
+          heapMib >= MIN_PARALLEL_HEAP_MIB
+              && heapMib <= MAX_PARALLEL_HEAP_MIB
+              && !nodeProperties
+                  .getOrDefault(LocalCluster.JVM_OPTIONS, "")
+                  .matches(".*-XX:\\+Use\\w+GC.*");
+      String heap = "-Xms192m -Xmn128m -Xmx" + heapMib + "m" + (isParallel ? PARALLEL_OPTIONS : "");
       nodeProperties.merge(LocalCluster.JVM_OPTIONS, heap, (given, unused) -> heap + " " + given);
     }
     try (TemporaryCluster temporary =

@@ -65,7 +65,8 @@ class DistributionTest {
   /** G1's young generation has only a minimum, which leaves its maximum out of the flags. */
   @ParameterizedTest
   @CsvSource({
-    "-XX:MaxRAM=1g -XX:ActiveProcessorCount=32, Serial, 128",
+    "-XX:MaxRAM=1g -XX:ActiveProcessorCount=32, Parallel, 128",
+    "-XX:MaxRAM=1g -XX:ActiveProcessorCount=2, Serial, 128",
     "-Xmx3g -XX:ActiveProcessorCount=1, Serial, 128",
     "-Xmx3g -XX:ActiveProcessorCount=4, Serial, 256",
     "-Xmx3g -XX:ActiveProcessorCount=32, Serial, 614",
@@ -85,7 +86,7 @@ class DistributionTest {
 
     assertThat(result.output())
         .contains("-XX:+Use" + collector + "GC", "-XX:NewSize=" + (youngMib << 20));
-    assertThat(result.output().contains("-XX:MaxNewSize=")).isEqualTo(collector.equals("Serial"));
+    assertThat(result.output().contains("-XX:MaxNewSize=")).isEqualTo(!collector.equals("G1"));
   }
 
   @Test

@@ -214,16 +214,16 @@ public final class HeapRecovery {
     return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 
-  /** The serial collector of JDK 24 and 25 counts a survivor space in which it never allocates. */
-  private static long getAllocatableBytes() {
-    long maxBytes = Runtime.getRuntime().maxMemory();
+  /** Some collectors count a survivor space in which they never allocate. */
+  static long getAllocatableBytes() {
     int jdkVersion = Runtime.version().feature();
-    if (jdkVersion != 24 && jdkVersion != 25) {
-      return maxBytes;
-    }
-    return maxBytes
+    boolean isSerialAffected = jdkVersion == 24 || jdkVersion == 25;
+    return Runtime.getRuntime().maxMemory()
         - ManagementFactory.getMemoryPoolMXBeans().stream()
-            .filter(pool -> pool.getName().equals("Survivor Space"))
+            .filter(
+                pool ->
+                    pool.getName().equals("PS Survivor Space")
+                        || (isSerialAffected && pool.getName().equals("Survivor Space")))
             .mapToLong(pool -> pool.getUsage().getMax())
             .sum();
   }

@@ -53,7 +53,7 @@ public final class HeapWatchdog {
   public static void startWatching(Consumer<Throwable> haltHandler) {
     HeapRecovery recovery = HeapRecovery.startThread(haltHandler);
     HeapWatchdog watchdog =
-        new HeapWatchdog(Runtime.getRuntime().maxMemory(), HeapWatchdog::getAllocatedBytes);
+        new HeapWatchdog(HeapRecovery.getAllocatableBytes(), HeapWatchdog::getAllocatedBytes);
     List<String> heapPools =
         ManagementFactory.getMemoryPoolMXBeans().stream()
             .filter(pool -> pool.getType() == MemoryType.HEAP)
