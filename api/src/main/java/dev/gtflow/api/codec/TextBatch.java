@@ -10,6 +10,9 @@ public final class TextBatch {
   /** Large enough to amortize the start of a vectorized loop, and small enough for the cache. */
   public static final int MAX_SIZE = 1024;
 
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int BLOCK_BYTES = 8 << 10;
+
   /** A record of a batch. */
   public static final class Element extends Text {
     private final TextBatch batch;
@@ -35,6 +38,9 @@ public final class TextBatch {
   private final int[] ends;
   private final int size;
 
+  @SuppressWarnings("UnusedVariable") // Java has no prefetch; this keeps the loads from removal.
+  private int loadedBits;
+
   /**
    * Reads up to {@link #MAX_SIZE} length-prefixed records that start in the first {@code
    * maxStartBytes} of a range. The range must not change afterwards.
@@ -49,7 +55,11 @@ public final class TextBatch {
     starts = new int[Math.min(MAX_SIZE, startLimit - offset)];
     ends = new int[starts.length];
     int count = 0;
+    int loadedEnd = offset;
     for (int position = offset; count < starts.length && position < startLimit; count++) {
+      if (position >= loadedEnd) {
+        loadedEnd = loadBlock(position, startLimit);
+      }
       int recordLength = array[position++];
       if (recordLength < 0 && position < end && array[position] >= 0) {
         recordLength = (recordLength & 0x7F) | (array[position++] << 7);
@@ -91,5 +101,19 @@ public final class TextBatch {
   /** Returns the array index after a record's last byte. */
   public int getEnd(int index) {
     return ends[index];
+  }
+
+  /**
+   * Loads a block into the first-level cache, and returns its end. Independent loads overlap their
+   * cache misses, unlike the walk from one length to the next.
+   */
+  private int loadBlock(int start, int limit) {
+    int length = Math.min(BLOCK_BYTES, limit - start);
+    int bits = 0;
+    for (int index = 0; index < length; index += CACHE_LINE_BYTES) {
+      bits += array[start + index];
+    }
+    loadedBits = bits;
+    return start + length;
   }
 }

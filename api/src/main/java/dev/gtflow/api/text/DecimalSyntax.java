@@ -7,7 +7,6 @@ import static dev.gtflow.api.text.UnsignedSyntax.appendDigits;
 import static dev.gtflow.api.text.UnsignedSyntax.hasOnlyDigits;
 
 import dev.gtflow.api.codec.Text;
-import java.util.Arrays;
 
 /**
  * A decimal, read as a fixed-point number.
@@ -56,9 +55,7 @@ record DecimalSyntax(int maxIntegerDigits, int scale, boolean isExact, long unit
   @Override
   public void parseColumn(ColumnScanner scanner) {
     int digitCount = guessFractionLength(scanner);
-    if (digitCount > 0 && scanner.trySkipSuffix(digitCount, '.')) {
-      Arrays.fill(scanner.mismatches, 0, scanner.getLineCount(), 0);
-    } else {
+    if (digitCount == 0 || !scanner.trySkipSuffix(digitCount, '.')) {
       digitCount = AsciiWords.MAX_RUN_LENGTH;
       findFractions(scanner);
       scanner.skipRuns();

@@ -86,12 +86,11 @@ public record StreamBatch(
   public Bytes decodeRecords() {
     Bytes decoded =
         uncompressedBytes == 0 ? records : Compression.decompress(records, uncompressedBytes);
-    RecordCursor.prefetchBytes(decoded.array(), decoded.offset(), decoded.length());
     RecordCursor cursor = new RecordCursor(decoded);
     SequenceCursor sequences = new SequenceCursor(this);
     long lastSequence = -1;
     // Each length depends on the previous one, so the numbers decode in the shadow of those loads.
-    while (cursor.advance()) {
+    while (cursor.prefetchAndAdvance()) {
       if (cursor.getLength() > RecordCursor.MAX_RECORD_BYTES) {
         throw new MalformedDataException("a record has " + cursor.getLength() + " bytes");
       }

@@ -6,10 +6,12 @@ public final class RecordCursor {
   public static final int MAX_RECORD_BYTES = 1 << 20;
 
   private static final int CACHE_LINE_BYTES = 64;
+  private static final int PREFETCH_BLOCK_BYTES = 8 << 10;
 
   private final Bytes batch;
   private int offset;
   private int end;
+  private int prefetchedEnd;
 
   public RecordCursor(Bytes batch) {
     this.batch = batch;
@@ -83,6 +85,19 @@ public final class RecordCursor {
     offset = position;
     end = position + length;
     return true;
+  }
+
+  /**
+   * Like {@link #advance}, for a batch that is not in the cache. It prefetches in blocks, so that
+   * each dependent load of a length finds it in the first-level cache.
+   */
+  public boolean prefetchAndAdvance() {
+    if (end >= prefetchedEnd) {
+      int length = Math.min(PREFETCH_BLOCK_BYTES, batch.end() - end);
+      prefetchBytes(batch.array(), end, length);
+      prefetchedEnd = end + length;
+    }
+    return advance();
   }
 
   public byte[] getArray() {

@@ -93,7 +93,6 @@ public final class ChainInput {
       invocation.sliceTimeMillis = environment.getCurrentTimeMillis();
       long previousBytes = store.getUsedBytes();
 
-      RecordCursor.prefetchBytes(batch, position, Math.min(end - position, sliceBytes));
       long previousCount = invocation.processedRecordCount;
       entryPoint.beginWork(invocation.sliceTimeMillis);
       position = isText ? processLines(batch, position, end) : processSlice(batch, position, end);
@@ -117,7 +116,7 @@ public final class ChainInput {
       do {
         int maxCount = Math.min(remainingCount, stepSizer.getStepRecordCount());
         for (recordCount = 0;
-            recordCount < maxCount && position < startLimit && cursor.advance();
+            recordCount < maxCount && position < startLimit && cursor.prefetchAndAdvance();
             recordCount++) {
           position = cursor.getOffset();
           Object record = codec.readRecord(decoder.reset(batch, position, cursor.getLength()));
@@ -150,6 +149,10 @@ public final class ChainInput {
   }
 
   private void emitLines(TextBatch lines, int fromIndex, int toIndex) {
+    if (target instanceof BufferedEmitter stage) {
+      stage.emitLines(lines, fromIndex, toIndex);
+      return;
+    }
     for (int index = fromIndex; index < toIndex; index++) {
       target.emit(lines.getRecord(index));
     }

@@ -3,6 +3,7 @@ package dev.gtflow.runtime.chain;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.codec.TextBatch;
 import dev.gtflow.api.internal.plan.StageCode;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.runtime.run.read.BackgroundReads;
@@ -88,6 +89,26 @@ final class StageInput implements BufferedEmitter, DeferredRecords.Target {
     } catch (Exception | Error e) {
       throw invocation.recordFailure(stageName, record, e);
     }
+  }
+
+  @Override
+  public void emitLines(TextBatch lines, int fromIndex, int toIndex) {
+    if (keySelector != null) {
+      for (int index = fromIndex; index < toIndex; index++) {
+        emit(lines.getRecord(index));
+      }
+      return;
+    }
+    int outerIndex = enterStage(toIndex - fromIndex);
+    int index = fromIndex;
+    try {
+      for (; index < toIndex; index++) {
+        operator.process(lines.getRecord(index));
+      }
+    } catch (Exception | Error e) {
+      throw invocation.recordFailure(stageName, lines.getRecord(index), e);
+    }
+    leaveStage(outerIndex);
   }
 
   @Override
@@ -177,10 +198,11 @@ final class StageInput implements BufferedEmitter, DeferredRecords.Target {
 
   private void processRecords(Object[] keys, Codec<Object> codec, KeyPrefetcher prefetcher) {
     invocation.activateKeys(keys, codec);
+    prefetcher.reserveRows(keys.length);
     for (int index = 0; index < keys.length; index++) {
       try {
         invocation.activeKeyIndex = index;
-        if (!prefetcher.trySelectKey(index)) {
+        if (!prefetcher.trySelectReservedRow(index)) {
           invocation.selectKey(invocation.encodeKey(keys[index], codec));
         }
         operator.process(records[index]);

@@ -17,6 +17,7 @@ public final class KeyPrefetcher {
   public static final int BATCH_SIZE = 1024;
 
   private static final int WORDS_PER_CACHE_LINE = 8;
+  private static final int NOT_RESERVED = -1;
 
   private final KeyedStore store;
   private final KeyTable table;
@@ -74,13 +75,10 @@ public final class KeyPrefetcher {
     for (int index = 0; index < keyCount; index++) {
       slots[index] = table.predictSlot(hashes[index]);
     }
-    long[] rows = table.rows;
     int rowLength = table.getRowOffset(1);
     int usedLength = columns.computeUsedRowLength(keyCount / 4);
     usedLength = store.getWriter().copiesSelectedRows() ? rowLength : usedLength;
-    for (int index = 0; index < keyCount; index++) {
-      bits += loadWords(rows, slots[index] * rowLength, usedLength);
-    }
+    bits += loadRows(table.rows, rowLength, usedLength, keyCount);
     if (table.hasLongKeys()) {
       for (int index = 0; index < keyCount; index++) {
         bits += table.loadLongKey(slots[index], secondWords[index]);
@@ -141,6 +139,50 @@ public final class KeyPrefetcher {
       return sum + words[start + WORDS_PER_CACHE_LINE] + words[start + 2 * WORDS_PER_CACHE_LINE];
     }
     return length > WORDS_PER_CACHE_LINE ? sum + words[start + WORDS_PER_CACHE_LINE] : sum;
+  }
+
+  /**
+   * Marks the rows of the batch's keys as selected, which keeps them in their slots until the next
+   * checkpoint. One loop for all keys is cheaper than a check before each record.
+   */
+  public void reserveRows(int keyCount) {
+    SectionWriter writer = store.getWriter();
+    for (int index = 0; index < keyCount; index++) {
+      if (table.hasInlineKey(slots[index], firstWords[index], secondWords[index])) {
+        writer.markSelected(slots[index]);
+      } else {
+        slots[index] = NOT_RESERVED;
+      }
+    }
+  }
+
+  /** Like {@link #trySelectKey}, after {@link #reserveRows}. */
+  public boolean trySelectReservedRow(int index) {
+    int slot = slots[index];
+    if (slot == NOT_RESERVED) {
+      return false;
+    }
+    store.selectMarkedSlot(slot);
+    return true;
+  }
+
+  /** The common loop has no branch and no spilled register, so that more loads overlap. */
+  private long loadRows(long[] rows, int rowLength, int usedLength, int keyCount) {
+    long bits = 0;
+    if (usedLength > 3 * WORDS_PER_CACHE_LINE + 1) {
+      for (int index = 0; index < keyCount; index++) {
+        bits += loadWords(rows, slots[index] * rowLength, usedLength);
+      }
+      return bits;
+    }
+    int last = usedLength - 1;
+    int second = Math.min(WORDS_PER_CACHE_LINE, last);
+    int third = Math.min(2 * WORDS_PER_CACHE_LINE, last);
+    for (int index = 0; index < keyCount; index++) {
+      int row = slots[index] * rowLength;
+      bits += rows[row] + rows[row + second] + rows[row + third] + rows[row + last];
+    }
+    return bits;
   }
 
   /** Selects a key of the batch, or returns false if it needs {@link KeyedStore#selectKey}. */

@@ -422,9 +422,13 @@ public final class KeyedStore {
   }
 
   void selectSlot(int slot) {
+    selectMarkedSlot(slot);
+    writer.markSelected(slot);
+  }
+
+  void selectMarkedSlot(int slot) {
     currentSlot = slot;
     currentRow = getRowOffset(slot);
-    writer.markSelected(slot);
   }
 
   int getRowOffset(int slot) {
