@@ -358,6 +358,15 @@ final class CollectionColumn extends UpdatedColumn implements ConvertibleColumn 
     cells.trim(slotLimit);
   }
 
+  boolean hasCell(int slot) {
+    return cells.contains(slot);
+  }
+
+  /** See {@link SlotArray#recordUsedSlots}. */
+  void recordUsedSlots(SlotSet slots) {
+    cells.recordUsedSlots(slots);
+  }
+
   @Override
   public boolean isEmpty(int slot) {
     LargeCollection cell = cells.get(slot);

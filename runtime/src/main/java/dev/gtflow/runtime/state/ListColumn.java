@@ -23,10 +23,17 @@ final class ListColumn<T> extends CellColumn implements ListState<T>, Convertibl
   private final StateCodec<T> codec;
   private final CollectionColumn largeLists;
 
+  /**
+   * Includes each slot with a cell in either column, so one bit tells that most lists are empty.
+   */
+  private final SlotSet usedSlots = new SlotSet();
+
   ListColumn(KeyedStore store, Codec<T> codec, CollectionColumn largeLists) {
     super(store);
     this.codec = new StateCodec<>(store, codec);
     this.largeLists = largeLists;
+    cells.recordUsedSlots(usedSlots);
+    largeLists.recordUsedSlots(usedSlots);
   }
 
   /** Returns the element count of all keys together. */
@@ -45,7 +52,7 @@ final class ListColumn<T> extends CellColumn implements ListState<T>, Convertibl
 
   @Override
   public long size() {
-    return isLarge() ? largeLists.getSize() : getSize(findCurrentCell());
+    return usedSlots.contains(store.currentSlot) ? readSize() : 0;
   }
 
   @Override
@@ -164,6 +171,13 @@ final class ListColumn<T> extends CellColumn implements ListState<T>, Convertibl
   public void discard(int slot) {
     addToTotal(slot, -1);
     setCell(slot, null);
+  }
+
+  private long readSize() {
+    if (isEmpty(store.currentSlot) && !largeLists.hasCell(store.currentSlot)) {
+      usedSlots.remove(store.currentSlot);
+    }
+    return isLarge() ? largeLists.getSize() : getSize(findCurrentCell());
   }
 
   private boolean isLarge() {

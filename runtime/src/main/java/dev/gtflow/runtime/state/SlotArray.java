@@ -12,6 +12,9 @@ final class SlotArray<T> {
 
   private @Nullable Object[] elements = new Object[0];
 
+  /** Gains each slot that gets an element. Its owner removes them. */
+  private @Nullable SlotSet usedSlots;
+
   static long estimateBytes(byte @Nullable [] array) {
     return array == null ? 0 : ARRAY_OVERHEAD_BYTES + array.length;
   }
@@ -19,6 +22,11 @@ final class SlotArray<T> {
   /** The slots from {@code slotLimit} on must have no element. */
   void trim(int slotLimit) {
     elements = Arrays.copyOf(elements, Math.min(slotLimit, elements.length));
+  }
+
+  /** Adds the slot of each later element to {@code slots}, which other arrays may share. */
+  void recordUsedSlots(SlotSet slots) {
+    usedSlots = slots;
   }
 
   boolean contains(int slot) {
@@ -47,6 +55,9 @@ final class SlotArray<T> {
       presentSlots.remove(slot);
     } else {
       presentSlots.add(slot);
+      if (usedSlots != null) {
+        usedSlots.add(slot);
+      }
     }
   }
 }
