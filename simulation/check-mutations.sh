@@ -133,6 +133,12 @@ check_mutation shared_runs_are_trimmed SharedRunTrimmer \
 check_mutation backup_omits_sealed_logs JobCutter \
   'return job.listTasksWithLogs().stream()' 'return job.listTasks().stream()'
 
+options=(--jobs CHANNEL_TYPES --faults AUTO_PARTITIONS)
+check_mutation policy_merges_across_initial_boundaries RangePolicy \
+  '&& !load.startsAtInitialBoundary(second.entry())' ''
+check_mutation policy_changes_fixed_stages AutoPartitioner \
+  ': plan.listAutomaticChains()' ': plan.chains()'
+
 options=(--jobs GENERATED)
 check_mutation failed_invocation_keeps_state DeadLetterGuard \
   'store.rollBackTransaction();' 'store.commitTransaction();'

@@ -77,10 +77,10 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--jar", description = "The implementation of the fleet job.")
   private Path jar = BenchMain.resolveFleetJar(System.getProperty("gtflow.home", "."));
 
-  @Option(names = "--partitions", description = "Partitions of every stage.")
+  @Option(names = "--partitions", description = "Fixed partitions of every stage.")
   private @Nullable Integer partitionCount;
 
-  @Option(names = "--auto-partitions", description = "Let the runtime split and merge them.")
+  @Option(names = "--auto-partitions", description = "Only start from --partitions.")
   private boolean hasAutomaticPartitions;
 
   @Option(names = "--stage-partitions", paramLabel = "STAGE=N", description = "Those of one stage.")
@@ -172,7 +172,7 @@ final class BenchCommand implements Callable<Integer> {
                 !isFusionDisabled,
                 benchmark.getRetentionMillis(),
                 latency.findMillis().orElse(Latencies.NONE),
-                hasAutomaticPartitions));
+                hasAutomaticPartitions || partitionCount == null));
         printElapsedTime("Deployed " + jobName, startNanos);
       }
       return benchmark.runLoad(job, cluster);

@@ -16,7 +16,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "deploy",
     description =
-        "Type-checks and starts a job. Stages get one partition per node, up to 64, by default.")
+        "Type-checks and starts a job. Its partitions follow the load, unless --partitions fixes them.")
 final class DeployCommand implements Callable<Integer> {
   @Spec private CommandSpec command;
   @Mixin private JarOptions jar;
@@ -46,7 +46,7 @@ final class DeployCommand implements Callable<Integer> {
             !isFusionDisabled,
             retention.getRetentionMillis(),
             latency.findMillis().orElse(Latencies.NONE),
-            partitions.isAutomatic());
+            partitions.findDefaultCount().isEmpty());
     Bytes content = jar.readJar();
     client.callAdmin(admin -> admin.deployJob(name, content, options));
     command.commandLine().getErr().println("Job " + name + " is running.");

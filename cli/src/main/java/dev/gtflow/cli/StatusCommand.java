@@ -166,7 +166,13 @@ final class StatusCommand implements Callable<Integer> {
     if (!partitioning.automatic()) {
       return;
     }
-    output.println("Partitions: auto");
+    output.println(
+        "Partitions: auto, at least "
+            + partitioning.leastCounts().values().stream()
+                .distinct()
+                .sorted()
+                .map(String::valueOf)
+                .collect(Collectors.joining(" or ")));
     for (Partitioning.Change change : partitioning.recentChanges()) {
       output.printf(
           "  %d s ago: %s%n",

@@ -14,7 +14,8 @@ import java.util.TreeSet;
 
 /**
  * The keys that a reader reads: a hash range, or partition numbers, which index the hash ranges
- * that the sink had when the reader began. See journal/range-cursors.md.
+ * that the sink had when the reader began, or its least ones if they follow the load. See
+ * journal/range-cursors.md.
  *
  * @param numbers empty for all partitions
  * @param startGroupId see {@link Cursor#startGroupId}
@@ -130,7 +131,11 @@ record PartitionSelection(
               .formatted(
                   sink.name(),
                   rangeGroupId == currentGroupId
-                          && partitionCount == routes.countTasks(currentGroupId)
+                          && partitionCount
+                              == routes
+                                  .getEndpoints()
+                                  .automaticCounts()
+                                  .getOrDefault(currentGroupId, routes.countTasks(currentGroupId))
                       ? "has"
                       : "had, when this reader began,",
                   partitionCount - 1,
@@ -208,10 +213,16 @@ record PartitionSelection(
 
   private static List<RangeMap.Entry> listChangedRanges(RouteWatcher routes, int groupId) {
     RangeMap map = routes.getRangeMap(groupId);
-    return map.entries().stream()
-        .filter(entry -> map.version() > 0)
-        .map(entry -> new RangeMap.Entry(entry.partition(), entry.range(), List.of()))
-        .toList();
+    // Readers that begin at different times must agree, and nobody tells them of automatic changes.
+    Integer leastCount = routes.getEndpoints().automaticCounts().get(groupId);
+    return (leastCount == null ? map : RangeMap.createEqual(leastCount))
+        .entries().stream()
+            .filter(entry -> map.version() > 0)
+            .map(
+                entry ->
+                    new RangeMap.Entry(
+                        Collections.max(map.listOverlaps(entry.range())), entry.range(), List.of()))
+            .toList();
   }
 
   /** The numbers of an earlier generation index its last ranges. */

@@ -2,7 +2,6 @@ package dev.gtflow.control;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.gtflow.control.balance.Surplus;
 import dev.gtflow.control.failure.BandwidthTester;
 import dev.gtflow.control.failure.HeartbeatMonitor;
 import dev.gtflow.control.failure.LinkChecker;
@@ -48,7 +47,6 @@ import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.rpc.Messenger;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -302,9 +300,14 @@ public final class ControlPlane {
     return replica.getMetadata().getHealthTable().getCapacity(node).computeEffectiveMillicores();
   }
 
-  /** See {@link Controller#getSurpluses}. Only the leader has any. */
-  public Map<TaskId, Surplus> getSurpluses() {
-    return controller == null ? Map.of() : controller.getSurpluses();
+  /** Returns the controller, and so the latest loads, while this node leads. */
+  public Optional<Controller> findController() {
+    return Optional.ofNullable(controller).filter(Controller::isActive);
+  }
+
+  /** Defers the job's new splits and merges for a few seconds, unless the message is lost. */
+  public void holdRangeChanges(long jobId) {
+    channel.sendInput(new LeaderInput.HoldRanges(jobId));
   }
 
   /** Returns whether this node leads. The view's listeners run when that changes. */

@@ -164,7 +164,19 @@ class CatalogTest {
     applySteps(job, new RangeStep.FinishParent(6));
   }
 
-  private RangeStep createSplit(JobInfo job, int partition) {
+  @Test
+  void refusesASplitThatWasChosenForAnEarlierVersion() {
+    JobInfo job = cluster.createJob("job", 2);
+    JobInfo updated = cluster.awaitResult(jobs.updateJob(job, false));
+
+    assertRefused(
+        jobs.beginRangeChange(job, 0, createSplit(job, 0)),
+        JobCatalog.RANGE_CONFLICT,
+        "has version 2");
+    cluster.awaitResult(jobs.beginRangeChange(updated, 0, createSplit(job, 0)));
+  }
+
+  private RangeStep.Begin createSplit(JobInfo job, int partition) {
     RangeMap.Entry parent =
         worker.getView().findJob(job.id()).orElseThrow().getRangeMap(0).getEntry(partition);
     return RangeStep.Begin.createSplit(parent, (parent.range().start() + parent.range().end()) / 2);

@@ -85,7 +85,8 @@ class LoadBalancingTest {
 
     runFor(Duration.ofMinutes(10));
     assertThat(cluster.listEpochs(job)).containsOnly(1L);
-    assertThat(cluster.getLeader().getControl().getSurpluses()).isEmpty();
+    assertThat(cluster.getLeader().getControl().findController().orElseThrow().getSurpluses())
+        .isEmpty();
 
     otherCpuPercent = 0;
     runFor(Duration.ofSeconds(30));
@@ -132,12 +133,14 @@ class LoadBalancingTest {
     JobInfo job = cluster.createJob("job", 3);
     permilles = task -> task.partition() < 3 ? 200 : 0;
     runFor(Duration.ofSeconds(20));
-    assertThat(cluster.getLeader().getControl().getSurpluses()).isEmpty();
+    assertThat(cluster.getLeader().getControl().findController().orElseThrow().getSurpluses())
+        .isEmpty();
 
     TestNode added = cluster.addNode("m3", NodeRole.WORKER);
     added.startProcess();
     runFor(Duration.ofSeconds(10));
-    assertThat(cluster.getLeader().getControl().getSurpluses().values())
+    assertThat(
+            cluster.getLeader().getControl().findController().orElseThrow().getSurpluses().values())
         .hasSize(3)
         .allMatch(surplus -> surplus.shares().equals(List.of(0.25)));
 

@@ -272,8 +272,7 @@ public final class Node {
                       AccessState.class,
                       Permission.ADMIN,
                       (peer, request) -> createStateService().accessState(request));
-              BackupService.serveRequests(
-                  services, control.getLogCatalog(), logs, adminService::refreshView);
+              BackupService.serveRequests(services, control, logs, adminService::refreshView);
             },
             services.getMainLoop());
   }

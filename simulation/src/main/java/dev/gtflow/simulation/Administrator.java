@@ -129,7 +129,7 @@ final class Administrator {
                 () -> requestRepartitioning(target), AdminErrors.REPARTITION_FAILED));
   }
 
-  /** The job stays automatic until the next repartitioning. */
+  /** Each stage stays automatic until a repartitioning fixes its count. */
   void enableAutomaticPartitions() {
     startCommand(
         "automatic partitions",
@@ -232,7 +232,8 @@ final class Administrator {
         ChannelTypesJob.createJar(0),
         target
             .drawDeployOptions(cluster.getShape(), random)
-            .withLatencyMillis(drawLatencyMillis()));
+            .withLatencyMillis(drawLatencyMillis())
+            .withAutomaticPartitions(random.nextBoolean()));
   }
 
   private CompletableFuture<Void> requestUpgrade(JobSpec target, boolean changesCode) {
@@ -250,8 +251,11 @@ final class Administrator {
   private CompletableFuture<Void> requestRepartitioning(JobSpec target) {
     Map<String, Integer> stageCounts =
         random.nextBoolean() ? Map.of() : target.drawStageCounts(random);
-    return admin.repartitionJob(
-        target.getJobName(), Optional.of(random.nextInt(1, 5)), stageCounts);
+    // Without a count for all stages, the others of an automatic job stay automatic.
+    Optional<Integer> count =
+        Optional.of(random.nextInt(1, 5))
+            .filter(each -> stageCounts.isEmpty() || random.nextBoolean());
+    return admin.repartitionJob(target.getJobName(), count, stageCounts);
   }
 
   private CompletableFuture<Void> tolerateAbandonment(

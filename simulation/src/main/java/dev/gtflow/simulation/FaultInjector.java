@@ -139,7 +139,10 @@ final class FaultInjector {
       case STATE_REWRITE -> administrator.rewriteStates();
       case SLOW_STAGES -> slowDownStages(schedule.drawDuration());
       case AUTO_PARTITIONS -> {
-        administrator.enableAutomaticPartitions();
+        // Otherwise it finds the stages that the deploy or a repartitioning has left automatic.
+        if (schedule.getRandom().nextInt(4) > 0) {
+          administrator.enableAutomaticPartitions();
+        }
         // Starts the clients and checks of range changes. Slow stages make the policy split.
         workload.changeRangesFor(Duration.ZERO);
         slowDownStages(schedule.drawDuration().plusSeconds(5));

@@ -46,6 +46,7 @@ final class RangeChanger {
   private final String jobName;
   private final RandomGenerator random;
   private final AdminClient admin;
+  private final PolicyInvariants invariants = new PolicyInvariants();
   private long endNanos;
   private int loopCount;
   private int changeCount;
@@ -69,6 +70,11 @@ final class RangeChanger {
     for (int count = random.nextInt(1, MAX_LOOP_COUNT + 1); loopCount < count; loopCount++) {
       simulator.schedule(0, this::beginChange);
     }
+  }
+
+  /** Throws a {@link Violation} if a change that was not requested breaks a rule of the policy. */
+  void checkOtherChanges() {
+    findJob().ifPresent(invariants::checkJob);
   }
 
   void stopChanges() {
@@ -126,6 +132,7 @@ final class RangeChanger {
     }
     ChainPlan chain = chains.get(random.nextInt(chains.size()));
     RangeStep.Begin step = drawStep(job.getRangeMap(chain.groupId()).entries());
+    invariants.addRequestedRanges(step.childRanges());
     LOG.info("requesting {} in group {}", step, chain.groupId());
     return Optional.of(
         admin

@@ -1,23 +1,27 @@
 package dev.gtflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.gtflow.api.Guarantee;
+import dev.gtflow.api.Key;
 import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.client.ReaderOptions;
+import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.Partitioning;
 import dev.gtflow.protocol.admin.UpgradeOptions;
-import dev.gtflow.protocol.backup.BackupMessages;
-import dev.gtflow.protocol.backup.JobCut;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -80,14 +84,8 @@ class AutoPartitionsTest {
 
   @Test
   void waitsForABackup() {
-    // A cut pins the logs, until the backup renews or ends the pins.
-    job.await(
-        new Messenger(job.cluster.startClient(Permission.ADMIN))
-            .call(
-                job.cluster.getNodes().get(0).getAddress(),
-                new BackupMessages.CutJob(job.getJob().id(), 1),
-                JobCut.class,
-                DeployedJob.TIMEOUT.toNanos()));
+    job.await(job.startCut(new Messenger(job.cluster.startClient(Permission.ADMIN))));
+
     sendRounds(100);
     assertThat(countRanges()).isEqualTo(2);
     assertThat(getPartitioning().obstacles()).containsExactly("a backup is running");
@@ -98,13 +96,89 @@ class AutoPartitionsTest {
 
   @Test
   void keepsANumberFixed() {
-    assertThatThrownBy(
-            () -> job.await(job.job.startRepartition(Optional.empty(), Map.of("count", 3))))
-        .hasMessageContaining("has automatic partitions");
     job.await(job.job.startRepartition(Optional.of(2), Map.of()));
     sendRounds(60);
     assertThat(countRanges()).isEqualTo(2);
     assertThat(getPartitioning().automatic()).isFalse();
+  }
+
+  @Test
+  void isTheDefaultExceptForTheStagesWithACount() {
+    Key<String> key = Key.ofString("key");
+    Simulator simulator = new Simulator(1);
+    DeployedJob deployed =
+        new DeployedJob(
+            simulator,
+            (pipeline, parameters) ->
+                List.of("a", "b")
+                    .forEach(
+                        name ->
+                            pipeline
+                                .readLines(name, key, ',', 0)
+                                .writeTo(name + "-out", Guarantee.orderedBy(key).exactlyOnce())),
+            DeployOptions.DEFAULT);
+    assertThat(deployed.getSummary().partitioning().leastCounts())
+        .containsEntry("a", 3)
+        .containsEntry("b", 3);
+
+    simulator.await(
+        deployed.startRepartition(Optional.empty(), Map.of("b", 2)), DeployedJob.TIMEOUT);
+    simulator.await(
+        deployed.startUpgrade(UpgradeOptions.DEFAULT.withLatencyMillis(500)), DeployedJob.TIMEOUT);
+    assertThat(deployed.getSummary().partitioning().leastCounts()).containsOnlyKeys("a", "a-out");
+
+    simulator.await(
+        deployed.getCluster().startAdminClient().enableAutomaticPartitions(RangeTestJob.NAME),
+        DeployedJob.TIMEOUT);
+    assertThat(deployed.getSummary().partitioning().leastCounts()).containsEntry("b", 2);
+  }
+
+  @Test
+  void readersOfPartitionsAgreeWheneverTheyBegin() {
+    sendRounds(1);
+    job.await(producer.flush());
+    RangeTestJob.Read early = job.readToEnd(ReaderOptions.TO_END.withPartitions(Set.of(0)));
+    sendRounds(100);
+    job.await(producer.flush());
+    assertThat(countRanges()).isGreaterThan(2);
+
+    assertPartitionReadersAreExact(early);
+    assertThat(job.tryRead(ReaderOptions.TO_END.withPartitions(Set.of(2))).failure().orElseThrow())
+        .hasMessageContaining("has the partitions 0 to 1");
+  }
+
+  @Test
+  void migrationStartsFromThePresentRanges() {
+    sendRounds(100);
+    RangeTestJob.Read early = job.readToEnd(ReaderOptions.TO_END.withPartitions(Set.of(0)));
+    sendRounds(30);
+    int groupId = job.job.getPlan().getChainOf(RangeTestJob.SINK).groupId();
+
+    job.await(job.startMigration());
+
+    assertThat(job.job.getPlan().getChainOf(RangeTestJob.SINK).groupId()).isNotEqualTo(groupId);
+    assertThat(listRanges(job.getLayout().map()))
+        .hasSizeGreaterThan(2)
+        .isEqualTo(listRanges(job.getJob().getRangeMap(groupId)));
+    sendRounds(1);
+    job.await(producer.flush());
+    assertPartitionReadersAreExact(early);
+    job.waitForLayout(layout -> layout.map().entries().size() == 2);
+    assertPartitionReadersAreExact(early);
+  }
+
+  /** Continues the reader of partition 0, and begins that of partition 1 now. */
+  private void assertPartitionReadersAreExact(RangeTestJob.Read first) {
+    List<String> records = new ArrayList<>(first.records());
+    records.addAll(
+        job.readToEnd(ReaderOptions.TO_END.withPartitions(Set.of(0)).withCursor(first.cursor()))
+            .records());
+    records.addAll(job.readToEnd(ReaderOptions.TO_END.withPartitions(Set.of(1))).records());
+    RangeTestJob.assertCounts(records, 1, roundCount);
+  }
+
+  private static List<HashRange> listRanges(RangeMap map) {
+    return map.entries().stream().map(RangeMap.Entry::range).toList();
   }
 
   private void sendRounds(int count) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.api.Guarantee;
 import dev.gtflow.api.Job;
+import dev.gtflow.api.JobParameters;
 import dev.gtflow.api.Key;
 import dev.gtflow.api.Pipeline;
 import dev.gtflow.api.codec.Codecs;
@@ -25,12 +26,16 @@ import dev.gtflow.client.SinkTrimmer;
 import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.admin.UpgradeOptions;
+import dev.gtflow.protocol.backup.BackupMessages;
+import dev.gtflow.protocol.backup.JobCut;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.range.RangeLayout;
 import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.protocol.range.RangeStep;
+import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.server.relay.NumberedRecords;
@@ -84,8 +89,7 @@ final class RangeTestJob {
     job =
         new DeployedJob(
             simulator,
-            replacement != null ? replacement : (pipeline, parameters) -> buildJob(pipeline),
-            options);
+replacement != null ? replacement : this::buildJob, options);
     cluster = job.getCluster();
     admin = cluster.startAdminClient();
   }
@@ -171,6 +175,29 @@ final class RangeTestJob {
     await(admin.repartitionJob(NAME, Optional.of(partitionCount), Map.of()));
   }
 
+  /** Renames the counting stage, which moves its state to new tasks. */
+  CompletableFuture<Void> startMigration() {
+    return job.startUpgrade(
+        new UpgradeOptions(
+            Map.of("stage", "tally"),
+            Map.of(),
+            false,
+            false,
+            false,
+            false,
+            Map.of("count", "tally"),
+            Map.of()));
+  }
+
+  /** Makes one attempt to begin a backup, which pins the logs until it renews or ends the pins. */
+  CompletableFuture<JobCut> startCut(Messenger messenger) {
+    return messenger.call(
+        cluster.getNodes().get(0).getAddress(),
+        new BackupMessages.CutJob(getJob().id(), 1),
+        JobCut.class,
+        TIMEOUT.toNanos());
+  }
+
   void waitForLayout(Predicate<RangeLayout> condition) {
     simulator.runUntil(() -> condition.test(getLayout()), TIMEOUT);
     assertThat(getLayout()).matches(condition);
@@ -222,11 +249,15 @@ final class RangeTestJob {
     return readToEnd(ReaderOptions.TO_END.withCursor(cursor));
   }
 
-  private void buildJob(Pipeline pipeline) {
+  private void buildJob(Pipeline pipeline, JobParameters parameters) {
     pipeline
         .readLines(SOURCE, KEY, ',', 0)
         .keyBy(KEY, Text::toString)
-        .process("count", Guarantee.orderedBy(KEY).exactlyOnce(), this::createCounter, COUNTS)
+        .process(
+            parameters.getString("stage", "count"),
+            Guarantee.orderedBy(KEY).exactlyOnce(),
+            this::createCounter,
+            COUNTS)
         .get(COUNTS)
         .writeTo(SINK, Guarantee.orderedBy(KEY).exactlyOnce());
   }

@@ -82,7 +82,8 @@ final class JobExecution {
                 chosen.fusion(),
                 Math.toIntExact(deploymentId * MAX_GROUP_COUNT),
                 chosen.checksRecords(),
-                chosen.isAutomatic()));
+                chosen.isAutomatic(),
+                chosen.fixedStageNames()));
     for (ChainPlan chain : plan.chains()) {
       tasksByGroup.put(
           chain.groupId(),

@@ -81,7 +81,14 @@ public final class Catalogs implements LogCatalog, JobCatalog, NodeCatalog {
   @Override
   public CompletableFuture<Void> changeRanges(long jobId, int groupId, RangeStep step) {
     return client
-        .submitChange(new Change.ChangeRanges(jobId, groupId, step))
+        .submitChange(new Change.ChangeRanges(jobId, groupId, step, Optional.empty()))
+        .thenAccept(outcome -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> beginRangeChange(JobInfo job, int groupId, RangeStep.Begin step) {
+    return client
+        .submitChange(new Change.ChangeRanges(job.id(), groupId, step, Optional.of(job.version())))
         .thenAccept(outcome -> {});
   }
 

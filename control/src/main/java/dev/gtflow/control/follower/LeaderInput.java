@@ -25,6 +25,10 @@ public sealed interface LeaderInput {
       String reporterId, List<String> nodeIds, @Since(FormatLevel.V3) boolean hasHttpClients)
       implements LeaderInput {}
 
+  /** An operation waits for a moment in which none of the job's ranges is changing. */
+  @Tag(6)
+  record HoldRanges(long jobId) implements LeaderInput {}
+
   /** A task cannot commit. */
   @Tag(2)
   record CommitStall(TaskId task, long epoch) implements LeaderInput {}

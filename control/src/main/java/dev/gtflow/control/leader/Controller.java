@@ -5,15 +5,18 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.gtflow.control.balance.Surplus;
 import dev.gtflow.control.failure.Prober;
 import dev.gtflow.control.follower.LeaderInput;
+import dev.gtflow.control.metadata.Change;
 import dev.gtflow.control.metadata.Command;
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Metadata;
 import dev.gtflow.control.metadata.MetadataCodec;
+import dev.gtflow.control.metadata.Outcome;
 import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.control.metadata.VoterSummary;
 import dev.gtflow.control.raft.RaftGroup;
 import dev.gtflow.control.raft.Voter;
 import dev.gtflow.protocol.cluster.FailureReporter;
+import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.LogCatalog;
 import dev.gtflow.protocol.cluster.NodeInfo;
@@ -55,6 +58,7 @@ public final class Controller {
   private final int term;
   private final long maxGraceEndNanos;
   private final ProposalQueue proposals = new ProposalQueue();
+  private final RangeHolds rangeHolds = new RangeHolds();
   private final HealthMonitor health;
   private final MovePreparer preparer;
   private final Scheduler scheduler;
@@ -115,6 +119,16 @@ public final class Controller {
     return scheduler.getSurpluses();
   }
 
+  /** Returns the higher of the task's last busy time and load, or 0 before its first report. */
+  public int getTaskPermille(TaskId task) {
+    return Math.max(health.getBusyPermille(task), health.getEstimates().getPermille(task));
+  }
+
+  /** Returns the node's last CPU utilization, or 0 before it has had a task. */
+  public int getCpuPercent(String nodeId) {
+    return health.getCpuPercent(nodeId);
+  }
+
   /** Reacts to a change of the metadata. */
   public void handleChange() {
     health.handleMetadataChange();
@@ -142,6 +156,8 @@ public final class Controller {
       scheduleStep(context.timeouts().getHeartbeatNanos());
     } else if (input instanceof LeaderInput.BrokenClientLink report) {
       health.addBrokenClientLink(report);
+    } else if (input instanceof LeaderInput.HoldRanges hold) {
+      rangeHolds.holdJob(hold.jobId(), loop.nowNanos());
     } else if (input instanceof LeaderInput.CommitStall report) {
       handleCommitStall(report);
     } else if (input instanceof LeaderInput.Load report && health.addLoad(report)) {
@@ -171,6 +187,9 @@ public final class Controller {
 
   private void proposeCommand(Command command) {
     long now = loop.nowNanos();
+    if (rangeHolds.isDeferred(command, now)) {
+      return;
+    }
     if (command instanceof Command.Register && now < graceEndNanos) {
       graceEndNanos = Math.min(now + Tuning.SETTLE_NANOS, maxGraceEndNanos);
     }
@@ -317,11 +336,17 @@ public final class Controller {
           assign.owners().size(),
           assign.owners().entrySet().stream().limit(8).toList());
     } else if (command instanceof Command.Request request) {
-      draft
-          .findOutcome(request.nodeId(), request.startId(), request.sequence())
-          .filter(outcome -> outcome.errorCode().equals(LogCatalog.STALE_EPOCH))
-          .ifPresent(
-              outcome -> context.metrics().countStaleEpochRejection(ControlContext.COMPONENT));
+      String errorCode =
+          draft
+              .findOutcome(request.nodeId(), request.startId(), request.sequence())
+              .map(Outcome::errorCode)
+              .orElse("");
+      if (errorCode.equals(LogCatalog.STALE_EPOCH)) {
+        context.metrics().countStaleEpochRejection(ControlContext.COMPONENT);
+      } else if (errorCode.equals(JobCatalog.RANGES_CHANGING)
+          && request.change() instanceof Change.UpdateJob update) {
+        rangeHolds.holdJob(update.job().id(), loop.nowNanos());
+      }
     }
   }
 }

@@ -29,9 +29,10 @@ public sealed interface Change {
   record UpdateJob(JobInfo job, boolean restartTasks, Optional<Long> expectedEpochSum)
       implements Change {}
 
-  /** See {@code JobCatalog.changeRanges}. */
+  /** See {@code JobCatalog.changeRanges}. A present {@code jobVersion} is a precondition. */
   @Tag(50)
-  record ChangeRanges(long jobId, int groupId, RangeStep step) implements Change {}
+  record ChangeRanges(long jobId, int groupId, RangeStep step, Optional<Long> jobVersion)
+      implements Change {}
 
   /** See {@code JobCatalog.deleteJob}. */
   @Tag(1)

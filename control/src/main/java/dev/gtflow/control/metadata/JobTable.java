@@ -253,6 +253,9 @@ public final class JobTable {
       return refuseStep(change, "the group does not exist, or is no chain");
     }
     JobInfo job = current.info();
+    if (change.jobVersion().filter(version -> version != job.version()).isPresent()) {
+      return refuseStep(change, "the job has version " + job.version());
+    }
     // A drain detects restarts by the sum of the epochs, which a removed task would lower.
     if ((change.step() instanceof RangeStep.Begin && job.state() != JobState.RUNNING)
         || (change.step() instanceof RangeStep.FinishParent && job.state().isReconfiguring())) {

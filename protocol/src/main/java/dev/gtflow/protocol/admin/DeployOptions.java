@@ -13,8 +13,7 @@ import java.util.TreeMap;
  * @param retentionMillis by sink name, the age at which records are deleted
  * @param latencyMillis the target from send to committed output, or {@link Latencies#NONE}
  * @param hasAutomaticPartitions whether the runtime splits and merges ranges by load, starting from
- *     the counts. That lets a job use added servers. It is off by default until it has had an
- *     independent history check; see journal/automatic-partitions.md
+ *     {@code partitionCount}. The stages in {@code stagePartitionCounts} keep theirs
  */
 public record DeployOptions(
     Map<String, String> parameters,
@@ -33,7 +32,7 @@ public record DeployOptions(
     retentionMillis = Collections.unmodifiableMap(new TreeMap<>(retentionMillis));
   }
 
-  /** Creates options without a latency target, and with fixed partition counts. */
+  /** Creates options without a latency target. Only a given count is fixed. */
   public DeployOptions(
       Map<String, String> parameters,
       Optional<Integer> partitionCount,
@@ -47,7 +46,7 @@ public record DeployOptions(
         isFusionEnabled,
         retentionMillis,
         Latencies.NONE,
-        false);
+        partitionCount.isEmpty());
   }
 
   public DeployOptions withLatencyMillis(long newLatencyMillis) {

@@ -3,15 +3,21 @@ package dev.gtflow.protocol.admin;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What the runtime does to a job's partitions by itself.
  *
  * @param automatic whether it splits and merges them by load
+ * @param leastCounts by automatic stage; readers of single partitions use these numbers
  * @param obstacles why it does not act at present
  * @param recentChanges oldest first
  */
-public record Partitioning(boolean automatic, List<String> obstacles, List<Change> recentChanges) {
+public record Partitioning(
+    boolean automatic,
+    Map<String, Integer> leastCounts,
+    List<String> obstacles,
+    List<Change> recentChanges) {
   private static final int MAX_CHANGE_COUNT = 8;
 
   /** A split or merge, with its reason. */
@@ -27,9 +33,12 @@ public record Partitioning(boolean automatic, List<String> obstacles, List<Chang
   }
 
   /** Combines the reports of the present leader and earlier ones. */
-  public static Partitioning mergeReports(boolean automatic, Collection<Partitioning> reports) {
+  public static Partitioning mergeReports(
+      Map<String, Integer> leastCounts, Collection<Partitioning> reports) {
+    boolean automatic = !leastCounts.isEmpty();
     return new Partitioning(
         automatic,
+        leastCounts,
         reports.stream()
             .filter(report -> automatic)
             .flatMap(report -> report.obstacles.stream())

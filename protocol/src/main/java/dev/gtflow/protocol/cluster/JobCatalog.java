@@ -62,4 +62,7 @@ public interface JobCatalog extends RangeCatalog {
 
   /** Returns the last reading of {@link #recordTime} that the local view shows. */
   Optional<ClockReading> findRecordedTime();
+
+  /** Like {@link #changeRanges}, but refused unless the job still has this version. */
+  CompletableFuture<Void> beginRangeChange(JobInfo job, int groupId, RangeStep.Begin step);
 }

@@ -42,6 +42,27 @@ public record RangeLayout(
         Map.of());
   }
 
+  /**
+   * Returns the layout of a new group that starts with the ranges of {@code model}, as if they had
+   * replaced {@code partitionCount} equal ones that never had a record.
+   */
+  public static RangeLayout createLike(RangeMap model, int partitionCount) {
+    List<RangeMap.Entry> entries =
+        RangeMap.createChildren(
+            List.of(),
+            model.entries().stream().map(RangeMap.Entry::range).toList(),
+            partitionCount);
+    return new RangeLayout(
+        1,
+        partitionCount,
+        new RangeMap(1, entries),
+        false,
+        partitionCount + entries.size(),
+        List.of(),
+        Map.of(),
+        Map.of());
+  }
+
   /** Returns only the range map, with a revision that rises only when that changes. */
   public RangeLayout retainMap() {
     return new RangeLayout(

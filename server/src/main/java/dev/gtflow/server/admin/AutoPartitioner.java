@@ -4,6 +4,7 @@ import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.OrderOrigins;
 import dev.gtflow.control.balance.LoadedNode;
+import dev.gtflow.control.leader.Controller;
 import dev.gtflow.protocol.admin.ChangeRange;
 import dev.gtflow.protocol.admin.FindJob;
 import dev.gtflow.protocol.admin.Partitioning;
@@ -59,7 +60,7 @@ final class AutoPartitioner {
   }
 
   Partitioning getReport() {
-    return new Partitioning(true, List.copyOf(obstacles), recentChanges);
+    return new Partitioning(true, Map.of(), List.copyOf(obstacles), recentChanges);
   }
 
   /** Called while this node does not measure the job, so that no streak spans that time. */
@@ -72,20 +73,21 @@ final class AutoPartitioner {
   void applyLoads(
       JobInfo job,
       ClusterLoad cluster,
-      Map<String, NodeReport> reports,
+      Controller controller,
+      Collection<NodeReport> reports,
       Map<TaskId, TaskStatus> statuses) {
     ExecutionPlan plan = JobDefinitions.decodeDefinition(job).plan();
     historiesByGroupId.keySet().removeIf(groupId -> plan.findChain(groupId).isEmpty());
     obstacles.clear();
-    findSuspension(job, cluster, reports.values()).ifPresent(obstacles::add);
+    findSuspension(job, cluster, reports).ifPresent(obstacles::add);
     boolean mayAct = obstacles.isEmpty() && runningChangeCount == 0 && !job.isChangingRanges();
-    for (ChainPlan chain : plan.chains()) {
+    for (ChainPlan chain : plan.listAutomaticChains()) {
       String prefix = chain.getStageNames().get(0) + ": ";
       if (!chain.canChangeRanges()) {
         obstacles.add(prefix + "it exchanges ordered records without a key, so its count is fixed");
         continue;
       }
-      Optional<GroupLoad> load = findGroupLoad(job, plan, chain, cluster, reports, statuses);
+      Optional<GroupLoad> load = findGroupLoad(job, plan, chain, cluster, controller, statuses);
       LoadHistory previous = historiesByGroupId.getOrDefault(chain.groupId(), LoadHistory.EMPTY);
       LoadHistory history =
           load.map(measured -> previous.addLoad(measured, limits)).orElseGet(previous::addGap);
@@ -131,7 +133,7 @@ final class AutoPartitioner {
       ExecutionPlan plan,
       ChainPlan chain,
       ClusterLoad cluster,
-      Map<String, NodeReport> reports,
+      Controller controller,
       Map<TaskId, TaskStatus> statuses) {
     Optional<RangeLayout> layout = job.findGroup(chain.groupId()).map(TaskGroup::getLayout);
     if (layout.isEmpty()) {
@@ -154,16 +156,17 @@ final class AutoPartitioner {
               context
                   .getCluster()
                   .findAssignment(task)
-                  .map(owner -> reports.get(owner.nodeId()))
-                  .filter(report -> report.cpuPercent() >= LoadedNode.SATURATED_PERCENT)
+                  .filter(
+                      owner ->
+                          controller.getCpuPercent(owner.nodeId()) >= LoadedNode.SATURATED_PERCENT)
                   .isPresent(),
-              Optional.ofNullable(context.control().getSurpluses().get(task))));
+              Optional.ofNullable(controller.getSurpluses().get(task))));
     }
     return Optional.of(
         new GroupLoad(
             getTimeMillis(),
             ranges,
-            layout.get().initialPartitionCount(),
+            chain.partitionCount(),
             OrderOrigins.needsSecondTask(plan, chain) ? 2 : 1,
             layout.get().sealedRanges().size(),
             cluster));

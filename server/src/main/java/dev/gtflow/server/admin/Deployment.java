@@ -116,7 +116,8 @@ final class Deployment {
                     options.stagePartitionCounts(),
                     options.isFusionEnabled(),
                     0)
-                .withAutomatic(options.hasAutomaticPartitions()));
+                .withAutomatic(
+                    options.hasAutomaticPartitions(), options.stagePartitionCounts().keySet()));
     LinkGuard.requireReadAccess(caller, plan);
     checkRetention(plan, options.retentionMillis());
     Latencies.checkMillis(options.latencyMillis());

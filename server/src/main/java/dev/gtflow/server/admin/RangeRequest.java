@@ -84,7 +84,7 @@ final class RangeRequest {
         context.getCluster(), request.step().childRanges().size() - parents.size());
     return context
         .getJobCatalog()
-        .changeRanges(job.id(), chain.groupId(), request.step())
+        .beginRangeChange(job, chain.groupId(), request.step())
         .thenRun(
             () -> {
               hasBegun = true;

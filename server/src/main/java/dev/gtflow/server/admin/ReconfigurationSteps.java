@@ -1,7 +1,10 @@
 package dev.gtflow.server.admin;
 
+import dev.gtflow.api.internal.evolution.MigrationRules;
+import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.Migration;
 import dev.gtflow.api.internal.plan.Reconfiguration;
 import dev.gtflow.api.internal.plan.Routing;
 import dev.gtflow.api.internal.plan.TaskLayouts;
@@ -11,7 +14,9 @@ import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.range.RangeLayout;
 import dev.gtflow.runtime.spec.JobDefinitions;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -197,9 +202,38 @@ final class ReconfigurationSteps {
         JobDefinitions.decodeDefinition(job).reconfiguration().orElseThrow().plan();
     Set<TaskGroup> groups = new LinkedHashSet<>();
     JobDefinitions.listChainGroups(plan)
-        .forEach(group -> groups.add(job.findGroup(group.id()).orElse(group)));
+        .forEach(
+            group ->
+                groups.add(
+                    job.findGroup(group.id()).orElseGet(() -> inheritRanges(job, plan, group))));
     groups.addAll(job.groups());
     return job.withContent(JobState.IMPORTING, List.copyOf(groups), job.definition());
+  }
+
+  /** Gives an automatic group the ranges that the load has given the tasks that it replaces. */
+  private static TaskGroup inheritRanges(JobInfo job, ExecutionPlan plan, TaskGroup group) {
+    JobDefinition definition = JobDefinitions.decodeDefinition(job);
+    MigrationRules rules =
+        definition
+            .reconfiguration()
+            .orElseThrow()
+            .findMigration()
+            .map(Migration::rules)
+            .orElse(MigrationRules.NONE);
+    ChainPlan chain = plan.getChain(group.id());
+    return definition.plan().listAutomaticChains().stream()
+        .filter(old -> plan.isAutomatic(chain) && chain.canChangeRanges())
+        .filter(old -> old.partitionCount() == chain.partitionCount())
+        .filter(
+            old ->
+                old.getStageNames().stream()
+                    .map(rules::mapStageName)
+                    .anyMatch(chain.getStageNames()::contains))
+        .map(old -> job.getRangeMap(old.groupId()))
+        .max(Comparator.comparingInt(map -> map.entries().size()))
+        .filter(map -> !EqualRangeSteps.hasEqualRanges(map, chain.partitionCount()))
+        .map(map -> group.withLayout(RangeLayout.createLike(map, chain.partitionCount())))
+        .orElse(group);
   }
 
   private static boolean hasKeyedChannel(JobInfo job, ExecutionPlan plan) {

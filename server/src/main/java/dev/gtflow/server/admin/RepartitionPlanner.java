@@ -1,5 +1,6 @@
 package dev.gtflow.server.admin;
 
+import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.api.internal.plan.PlanOptions;
@@ -9,6 +10,7 @@ import dev.gtflow.protocol.admin.RepartitionJob;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.runtime.spec.JobDefinitions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,12 +24,6 @@ final class RepartitionPlanner {
   static Optional<ExecutionPlan> createPlan(JobInfo job, RepartitionJob request) {
     JobDefinition definition = JobDefinitions.decodeDefinition(job);
     ExecutionPlan oldPlan = definition.plan();
-    boolean wasAutomatic = oldPlan.options().isAutomatic();
-    if (wasAutomatic && request.partitionCount().isEmpty()) {
-      throw createRefusal(
-          "job \"%s\" has automatic partitions; add --partitions N to fix those of the other stages too"
-              .formatted(job.name()));
-    }
     ExecutionPlan plan;
     try {
       plan =
@@ -36,7 +32,7 @@ final class RepartitionPlanner {
     } catch (IllegalArgumentException e) {
       throw createRefusal(String.valueOf(e.getMessage()));
     }
-    if (!wasAutomatic
+    if (listAutomaticStages(plan).equals(listAutomaticStages(oldPlan))
         && listPartitionCounts(plan).equals(listPartitionCounts(oldPlan))
         && Repartitioner.hasRanges(job, oldPlan)) {
       return Optional.empty();
@@ -59,17 +55,25 @@ final class RepartitionPlanner {
               fusedNames.forEach(name -> stageCounts.put(name, count));
             });
     PlanOptions oldOptions = oldPlan.options();
+    List<String> fixedNames = new ArrayList<>(stageCounts.keySet());
+    fixedNames.addAll(oldOptions.fixedStageNames());
     if (request.partitionCount().isEmpty()) {
       oldOptions.stagePartitionCounts().forEach(stageCounts::putIfAbsent);
     }
 
     return new PlanOptions(
-        request.partitionCount().orElse(oldOptions.defaultPartitionCount()),
-        stageCounts,
-        oldOptions.fusion(),
-        definition.computeNextGroupId(),
-        oldOptions.checksRecords(),
-        /* isAutomatic= */ false);
+            request.partitionCount().orElse(oldOptions.defaultPartitionCount()),
+            stageCounts,
+            oldOptions.fusion(),
+            definition.computeNextGroupId(),
+            oldOptions.checksRecords(),
+            /* isAutomatic= */ false,
+            List.of())
+        .withAutomatic(oldOptions.isAutomatic() && request.partitionCount().isEmpty(), fixedNames);
+  }
+
+  private static List<List<String>> listAutomaticStages(ExecutionPlan plan) {
+    return plan.listAutomaticChains().stream().map(ChainPlan::getStageNames).toList();
   }
 
   private static List<Integer> listPartitionCounts(ExecutionPlan plan) {

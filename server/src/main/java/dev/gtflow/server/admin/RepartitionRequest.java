@@ -91,7 +91,7 @@ final class RepartitionRequest {
   private CompletableFuture<JobInfo> enableAutomaticPartitions(
       JobInfo job, JobDefinition definition) {
     boolean isSettled = AdminContext.isSettled(job);
-    if (isSettled && definition.plan().options().isAutomatic()) {
+    if (isSettled && definition.plan().listAutomaticChains().equals(definition.plan().chains())) {
       return CompletableFuture.completedFuture(job);
     }
     if (job.version() != request.job().version() || !isSettled) {

@@ -48,11 +48,15 @@ final class Repartitioner {
   }
 
   static boolean hasRanges(JobInfo job, ExecutionPlan plan) {
-    return plan.chains().stream()
+    return listFixedChains(plan).stream()
         .allMatch(
             chain ->
                 EqualRangeSteps.hasEqualRanges(
                     job.getRangeMap(chain.groupId()), chain.partitionCount()));
+  }
+
+  private static List<ChainPlan> listFixedChains(ExecutionPlan plan) {
+    return plan.chains().stream().filter(chain -> !plan.isAutomatic(chain)).toList();
   }
 
   /** Turns back to the old plan, or ends with the present ranges if that is impossible. */
@@ -125,7 +129,7 @@ final class Repartitioner {
                 .mapToInt(change -> change.children().size())
                 .sum();
     List<CompletableFuture<?>> commits = new ArrayList<>();
-    for (ChainPlan chain : plan.chains()) {
+    for (ChainPlan chain : listFixedChains(plan)) {
       for (RangeStep.Begin step :
           EqualRangeSteps.listSteps(
               job.getGroup(chain.groupId()).getLayout(), chain.partitionCount())) {
@@ -141,7 +145,7 @@ final class Repartitioner {
   private CompletableFuture<?> beginStep(JobInfo job, int groupId, RangeStep.Begin step) {
     return context
         .getJobCatalog()
-        .changeRanges(job.id(), groupId, step)
+        .beginRangeChange(job, groupId, step)
         .exceptionallyCompose(
             cause -> {
               RequestException failure = RequestException.from(cause);

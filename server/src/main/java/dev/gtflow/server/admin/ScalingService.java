@@ -1,8 +1,9 @@
 package dev.gtflow.server.admin;
 
+import dev.gtflow.api.internal.plan.ChainPlan;
+import dev.gtflow.control.leader.Controller;
 import dev.gtflow.protocol.admin.Partitioning;
 import dev.gtflow.protocol.cluster.JobInfo;
-import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.metrics.Metrics;
@@ -11,7 +12,6 @@ import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.server.scaling.ClusterLoad;
 import dev.gtflow.server.scaling.ScalingLimits;
 import dev.gtflow.server.status.StatusCollector.NodeReport;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
@@ -19,15 +19,23 @@ import java.util.TreeMap;
 
 /**
  * Measures the nodes for the jobs with {@code --partitions auto}, on the controller's leader. It
- * stores nothing, so the next leader measures again. Main loop only.
+ * stores nothing, so the next leader measures again. The controller's load reports tell it when the
+ * nodes' far larger status reports are worth polling. Main loop only.
  */
 public final class ScalingService {
   private static final int SMOOTHING_SAMPLE_COUNT = 8;
+
+  /** Sizes and merges need only one of this many samples. */
+  private static final int SAMPLES_PER_SLOW_POLL = 15;
+
+  /** The polls begin at this share of the load from which a range is split. */
+  private static final double POLL_LOAD_FACTOR = 0.75;
 
   private final AdminContext context;
   private final ScalingLimits limits;
   private final Map<Long, AutoPartitioner> partitionersByJobId = new TreeMap<>();
   private boolean isMeasuring;
+  private int skippedPollCount;
   private volatile OptionalDouble neededNodeCount = OptionalDouble.empty();
 
   public ScalingService(AdminContext context, ScalingLimits limits) {
@@ -67,6 +75,13 @@ public final class ScalingService {
       isMeasuring = false;
       return;
     }
+    Controller controller = context.control().findController().orElseThrow();
+    updateNeededNodeCount(measureCluster(controller));
+    if (++skippedPollCount < SAMPLES_PER_SLOW_POLL && !maySplitByLoad(controller)) {
+      scheduleMeasurement();
+      return;
+    }
+    skippedPollCount = 0;
     context
         .taskStatuses()
         .collectReports(context.getCluster().getNodes())
@@ -74,48 +89,71 @@ public final class ScalingService {
             reports -> {
               scheduleMeasurement();
               // Outside the future, which would hide an exception.
-              context.services().getMainLoop().execute(() -> applyReports(reports));
+              context.services().getMainLoop().execute(() -> applyReports(controller, reports));
             });
   }
 
   private List<JobInfo> listManagedJobs() {
-    return !context.control().isLeader()
+    return context.control().findController().isEmpty()
         ? List.of()
         : context.getCluster().getJobs().stream()
-            .filter(job -> JobDefinitions.decodeDefinition(job).plan().options().isAutomatic())
+            .filter(job -> !listAutomaticChains(job).isEmpty())
             .toList();
   }
 
-  private void applyReports(Map<String, NodeReport> reports) {
-    Map<String, ClusterLoad.Node> nodesById = new LinkedHashMap<>();
-    for (NodeInfo node : context.getCluster().getNodes()) {
-      NodeReport report = reports.get(node.id());
-      if (report != null && node.state() == NodeState.UP && !node.hasFault()) {
-        nodesById.put(
-            node.id(),
-            new ClusterLoad.Node(
-                context.control().getCapacityMillicores(node), report.cpuPercent()));
-      }
+  private static List<ChainPlan> listAutomaticChains(JobInfo job) {
+    return JobDefinitions.decodeDefinition(job).plan().listAutomaticChains();
+  }
+
+  private boolean maySplitByLoad(Controller controller) {
+    return listManagedJobs().stream()
+        .flatMap(
+            job ->
+                listAutomaticChains(job).stream()
+                    .flatMap(chain -> job.findGroup(chain.groupId()).stream())
+                    .flatMap(group -> group.listTasks(job.id()).stream()))
+        .anyMatch(
+            task ->
+                controller.getSurpluses().containsKey(task)
+                    || controller.getTaskPermille(task)
+                        >= POLL_LOAD_FACTOR * limits.maxSplitPermille());
+  }
+
+  private ClusterLoad measureCluster(Controller controller) {
+    return new ClusterLoad(
+        context.getCluster().getNodes().stream()
+            .filter(node -> node.state() == NodeState.UP && !node.hasFault())
+            .map(
+                node ->
+                    new ClusterLoad.Node(
+                        context.control().getCapacityMillicores(node),
+                        controller.getCpuPercent(node.id())))
+            .toList());
+  }
+
+  private void updateNeededNodeCount(ClusterLoad cluster) {
+    if (cluster.getNodeCount() > 0) {
+      double sample = cluster.computeNeededNodeCount();
+      double previous = neededNodeCount.orElse(sample);
+      neededNodeCount = OptionalDouble.of(previous + (sample - previous) / SMOOTHING_SAMPLE_COUNT);
     }
-    ClusterLoad cluster = new ClusterLoad(List.copyOf(nodesById.values()));
-    List<JobInfo> jobs = cluster.getNodeCount() == 0 ? List.of() : listManagedJobs();
+  }
+
+  private void applyReports(Controller controller, Map<String, NodeReport> reports) {
+    ClusterLoad cluster = measureCluster(controller);
+    List<JobInfo> jobs =
+        cluster.getNodeCount() == 0 || !controller.isActive() ? List.of() : listManagedJobs();
     partitionersByJobId.forEach(
         (jobId, partitioner) -> {
           if (jobs.stream().noneMatch(job -> job.id() == jobId)) {
             partitioner.recordGap();
           }
         });
-    if (jobs.isEmpty()) {
-      return;
-    }
-    double sample = cluster.computeNeededNodeCount();
-    double previous = neededNodeCount.orElse(sample);
-    neededNodeCount = OptionalDouble.of(previous + (sample - previous) / SMOOTHING_SAMPLE_COUNT);
     Map<TaskId, TaskStatus> statuses = context.taskStatuses().mergeStatuses(reports.values());
     for (JobInfo job : jobs) {
       partitionersByJobId
           .computeIfAbsent(job.id(), jobId -> new AutoPartitioner(context, limits))
-          .applyLoads(job, cluster, reports, statuses);
+          .applyLoads(job, cluster, controller, reports.values(), statuses);
     }
   }
 

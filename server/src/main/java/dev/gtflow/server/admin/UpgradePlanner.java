@@ -66,7 +66,11 @@ final class UpgradePlanner {
             options.fusion(),
             definition.computeNextGroupId(),
             options.checksRecords(),
-            options.isAutomatic()),
+            options.isAutomatic(),
+            options.fixedStageNames().stream()
+                .map(rules::mapStageName)
+                .filter(stageCounts::containsKey)
+                .toList()),
         oldPlan,
         rules::mapStageName);
   }

@@ -1,5 +1,6 @@
 package dev.gtflow.server.backup;
 
+import dev.gtflow.control.ControlPlane;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.backup.BackupMessages;
 import dev.gtflow.protocol.cluster.ClusterView;
@@ -20,13 +21,14 @@ public final class BackupService {
   /** {@code viewRefresher} completes when the node's view includes every earlier commit. */
   public static void serveRequests(
       NodeServices services,
-      LogCatalog catalog,
+      ControlPlane control,
       CopyableLogs logs,
       Supplier<CompletableFuture<Void>> viewRefresher) {
+    LogCatalog catalog = control.getLogCatalog();
     Messenger messenger = services.messenger();
     ClusterView cluster = services.cluster();
     new LogExporter(services, catalog, logs).start();
-    JobCutter cutter = new JobCutter(services, viewRefresher);
+    JobCutter cutter = new JobCutter(services, viewRefresher, control::holdRangeChanges);
     messenger.serve(
         BackupMessages.CutJob.class, Permission.ADMIN, (peer, request) -> cutter.cutJob(request));
     messenger.serve(

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -53,8 +54,13 @@ final class JobCutter {
   private final NodeServices services;
   private final ClusterView cluster;
   private final Supplier<CompletableFuture<Void>> viewRefresher;
+  private final LongConsumer rangeHolder;
 
-  JobCutter(NodeServices services, Supplier<CompletableFuture<Void>> viewRefresher) {
+  JobCutter(
+      NodeServices services,
+      Supplier<CompletableFuture<Void>> viewRefresher,
+      LongConsumer rangeHolder) {
+    this.rangeHolder = rangeHolder;
     this.services = services;
     this.viewRefresher = viewRefresher;
     cluster = services.cluster();
@@ -62,6 +68,7 @@ final class JobCutter {
 
   /** Makes one attempt, which fails transiently if a task moves or an owner is late. */
   CompletableFuture<JobCut> cutJob(BackupMessages.CutJob request) {
+    rangeHolder.accept(request.jobId());
     // The cut covers all input that was acknowledged before this time.
     ClockReading time =
         new ClockReading(services.clock().getTimeMillis(), services.clock().getSteadyMillis());

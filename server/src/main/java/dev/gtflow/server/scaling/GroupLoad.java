@@ -8,7 +8,7 @@ import java.util.List;
  * One measurement of all ranges of a task group.
  *
  * @param ranges in hash order
- * @param initialPartitionCount the equal ranges with which the group was created
+ * @param initialPartitionCount the equal ranges with which the group became automatic
  * @param minRangeCount below which the group cannot be merged
  * @param sealedRangeCount the replaced ranges whose logs still exist
  */

@@ -96,7 +96,7 @@ final class JobSummarizer {
         job.name(),
         StatusService.formatConstant(job.state()),
         definition.latencyMillis(),
-        Partitioning.mergeReports(plan.options().isAutomatic(), partitioningReports),
+        Partitioning.mergeReports(plan.collectLeastCounts(), partitioningReports),
         findRootCause(tasks).or(() -> findRootCause(systemTasks)).orElse(null),
         new BottleneckFinder(tasks, this::getStatus, progress).findBottleneck().orElse(null),
         listDefinitionWarnings(),

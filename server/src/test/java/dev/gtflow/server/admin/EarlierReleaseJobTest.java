@@ -392,7 +392,8 @@ class EarlierReleaseJobTest {
             false,
             deployed.computeNextGroupId(),
             /* checksRecords= */ false,
-            /* isAutomatic= */ false);
+            /* isAutomatic= */ false,
+            List.of());
     JobDefinition definition =
         new JobDefinition(
             deployed.formatVersion(),

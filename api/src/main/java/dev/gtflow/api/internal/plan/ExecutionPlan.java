@@ -4,7 +4,9 @@ import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +44,26 @@ public record ExecutionPlan(JobGraph graph, PlanOptions options, List<ChainPlan>
         .filter(chain -> chain.stages().contains(stage))
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Returns whether the runtime splits and merges the ranges of {@code chain} by load. */
+  public boolean isAutomatic(ChainPlan chain) {
+    return options.isAutomatic()
+        && Collections.disjoint(chain.getStageNames(), options.fixedStageNames());
+  }
+
+  public List<ChainPlan> listAutomaticChains() {
+    return chains.stream().filter(this::isAutomatic).toList();
+  }
+
+  /** Returns the least partition count of each automatic stage, in topological order. */
+  public Map<String, Integer> collectLeastCounts() {
+    Map<String, Integer> counts = new LinkedHashMap<>();
+    listAutomaticChains()
+        .forEach(
+            chain ->
+                chain.getStageNames().forEach(name -> counts.put(name, chain.partitionCount())));
+    return counts;
   }
 
   public int countTasks() {

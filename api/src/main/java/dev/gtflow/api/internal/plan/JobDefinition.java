@@ -164,7 +164,8 @@ public record JobDefinition(
     return new JobDefinition(
         formatVersion,
         deploymentId,
-        new ExecutionPlan(plan.graph(), plan.options().withAutomatic(true), plan.chains()),
+        new ExecutionPlan(
+            plan.graph(), plan.options().withAutomatic(true, List.of()), plan.chains()),
         parameters,
         retentionMillis,
         artifact,

@@ -10,11 +10,15 @@ import dev.gtflow.api.internal.graph.StateSpec;
 import dev.gtflow.api.internal.graph.TypedSources;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * The part of a job that producers and readers see. It omits the parameters, which may be secret.
+ *
+ * @param automaticCounts by group, the least partition count of each that follows its load
  */
 public record JobEndpoints(
     List<Endpoint> sources,
@@ -23,7 +27,8 @@ public record JobEndpoints(
     List<SchemaChange> schemaChanges,
     int firstProducerGroupId,
     boolean hasIdleTimers,
-    long latencyMillis) {
+    long latencyMillis,
+    Map<Integer, Integer> automaticCounts) {
   /** What one migration did to a sink, or to the class names of a source. */
   public record SchemaChange(String sinkName, Migration migration, Schema from, Schema to) {}
 
@@ -99,7 +104,9 @@ public record JobEndpoints(
         plan.graph().stages().stream()
             .flatMap(stage -> stage.states().stream())
             .anyMatch(state -> state.kind() == StateSpec.Kind.IDLE_TIMER),
-        definition.latencyMillis());
+        definition.latencyMillis(),
+        plan.listAutomaticChains().stream()
+            .collect(Collectors.toMap(ChainPlan::groupId, ChainPlan::partitionCount)));
   }
 
   private static List<Endpoint> listEndpoints(

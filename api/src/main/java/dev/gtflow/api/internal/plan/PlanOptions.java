@@ -1,7 +1,9 @@
 package dev.gtflow.api.internal.plan;
 
 import dev.gtflow.api.internal.graph.Since;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -14,8 +16,9 @@ import java.util.TreeMap;
  * @param checksRecords whether fused channels refuse records that cannot be encoded, and merging
  *     ones carry each record's origin. It is false for a job that version 0.1.0 deployed, whose
  *     code and stored records predate these checks
- * @param isAutomatic whether the runtime splits and merges ranges by load. The counts are then
- *     those with which new task groups start
+ * @param isAutomatic whether the runtime splits and merges ranges by load. The counts are then the
+ *     least ones, whose boundaries no merge crosses
+ * @param fixedStageNames the stages whose chains keep their counts even then
  */
 public record PlanOptions(
     int defaultPartitionCount,
@@ -23,11 +26,13 @@ public record PlanOptions(
     boolean fusion,
     int firstGroupId,
     @Since(2) boolean checksRecords,
-    @Since(4) boolean isAutomatic) {
+    @Since(4) boolean isAutomatic,
+    @Since(4) List<String> fixedStageNames) {
   public static final int MAX_PARTITION_COUNT = 4096;
 
   public PlanOptions {
     stagePartitionCounts = Collections.unmodifiableMap(new TreeMap<>(stagePartitionCounts));
+    fixedStageNames = fixedStageNames.stream().distinct().sorted().toList();
     checkPartitionCount(defaultPartitionCount);
     stagePartitionCounts.values().forEach(PlanOptions::checkPartitionCount);
   }
@@ -38,17 +43,18 @@ public record PlanOptions(
       Map<String, Integer> stagePartitionCounts,
       boolean fusion,
       int firstGroupId) {
-    this(defaultPartitionCount, stagePartitionCounts, fusion, firstGroupId, true, false);
+    this(defaultPartitionCount, stagePartitionCounts, fusion, firstGroupId, true, false, List.of());
   }
 
-  public PlanOptions withAutomatic(boolean automatic) {
+  public PlanOptions withAutomatic(boolean automatic, Collection<String> fixedNames) {
     return new PlanOptions(
         defaultPartitionCount,
         stagePartitionCounts,
         fusion,
         firstGroupId,
         checksRecords,
-        automatic);
+        automatic,
+        automatic ? List.copyOf(fixedNames) : List.of());
   }
 
   /** Returns options with one partition count for all stages and group ids from 0. */

@@ -43,6 +43,7 @@ public final class TaskLayouts {
                       && chain.checkpointed() == old.checkpointed()
                       && (chain.partitionCount() == old.partitionCount() || chain.canChangeRanges())
                       && (chain.partitionCount() > 1
+                          || resized.isAutomatic(chain)
                           || taskCounts.applyAsInt(chain.groupId()) == 1
                           || !OrderOrigins.needsSecondTask(oldPlan, old));
                 });
