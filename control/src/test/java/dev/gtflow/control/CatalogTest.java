@@ -176,6 +176,22 @@ class CatalogTest {
     cluster.awaitResult(jobs.beginRangeChange(updated, 0, createSplit(job, 0)));
   }
 
+  @Test
+  void updateThatWaitsForASplitDefersFurtherOnes() {
+    JobInfo job = cluster.createJob("job", 2);
+    applySteps(job, createSplit(job, 0));
+    assertRefused(
+        jobs.updateJob(job.withContent(JobState.QUIESCING, job.groups(), Bytes.EMPTY), false),
+        JobCatalog.RANGES_CHANGING,
+        "is splitting or merging");
+
+    CompletableFuture<Void> split = jobs.beginRangeChange(job, 0, createSplit(job, 1));
+    applySteps(job, new RangeStep.Switch(0), new RangeStep.Start(0));
+
+    assertThat(split).isNotDone();
+    cluster.awaitResult(split);
+  }
+
   private RangeStep.Begin createSplit(JobInfo job, int partition) {
     RangeMap.Entry parent =
         worker.getView().findJob(job.id()).orElseThrow().getRangeMap(0).getEntry(partition);

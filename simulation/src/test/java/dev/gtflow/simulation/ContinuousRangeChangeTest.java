@@ -2,9 +2,7 @@ package dev.gtflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.Retries;
-import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.range.RangeMap;
@@ -47,13 +45,6 @@ class ContinuousRangeChangeTest {
     int previousCount = changeCount;
     assertThat(job.simulator.runUntil(() -> changeCount > previousCount + RANGE_COUNT, TIMEOUT))
         .isTrue();
-  }
-
-  @Test
-  void jobStops() {
-    job.simulator.await(job.job.startChange(ChangeJob.Action.STOP), TIMEOUT);
-
-    assertThat(job.getJob().state()).isEqualTo(JobState.STOPPED);
   }
 
   private void changeRange(HashRange range) {

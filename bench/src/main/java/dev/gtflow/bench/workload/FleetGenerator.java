@@ -42,7 +42,7 @@ final class FleetGenerator implements LineStream {
 
   @Override
   public boolean readLine(LineConsumer consumer) {
-    long nowNanos = (long) (nanosPerEvent * (double) eventCount);
+    long nowNanos = options.applySwing((long) (nanosPerEvent * (double) eventCount));
     boolean isEnding = nowNanos >= endNanos;
     if (plans.tryEmitPlan(consumer, nowNanos, isEnding)) {
       return true;

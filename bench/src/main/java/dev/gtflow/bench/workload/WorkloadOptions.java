@@ -60,6 +60,12 @@ public final class WorkloadOptions {
       description = "Time after which other trucks are hot; 0 is never.")
   public long hotPeriodMillis;
 
+  @Option(names = "--swing-factor", description = "Divides --rate in every second --swing-ms.")
+  public int swingFactor = 1;
+
+  @Option(names = "--swing-ms", description = "Time for which the rate stays high, and then low.")
+  public int swingMillis = 20_000;
+
   @Option(names = "--customer-skew", description = "Zipf exponent of customers' plan counts.")
   public double customerSkew = 1;
 
@@ -102,10 +108,16 @@ public final class WorkloadOptions {
     if (outages.gatewayFraction > 0 && (dedupMillis == 0 || inputDirectory != null)) {
       throw new IllegalArgumentException("--outage-gateways needs --dedup-ms and generated input");
     }
+    if (swingFactor != 1 && (dedupMillis != 0 || retireMillis != 0 || inputDirectory != null)) {
+      throw new IllegalArgumentException(
+          "--swing-factor excludes --dedup-ms, --retire-ms and --input");
+    }
     if (inputDirectory == null) {
       checkRange("--trucks", truckCount, 1, 40_000_000);
       checkRange("--gateways", gatewayCount, 1, truckCount);
       checkRange("--hot-period-ms", hotPeriodMillis, 0, Integer.MAX_VALUE);
+      checkRange("--swing-factor", swingFactor, 1, 1000);
+      checkRange("--swing-ms", swingMillis, 1, Integer.MAX_VALUE);
       checkRange("--customers", customerCount, 1, 10_000_000);
       checkRange("--window-ms", windowMillis, 1, Integer.MAX_VALUE);
       checkRange("--padding", paddingBytes, 0, 1_048_000);
@@ -143,6 +155,21 @@ public final class WorkloadOptions {
     long rate = fillEventsPerSecond == 0 ? eventsPerSecond : fillEventsPerSecond;
     long eventCount = inputDirectory == null ? (long) truckCount * countWindowEvents() : 0;
     return TimeUnit.SECONDS.toNanos((eventCount + rate - 1) / rate);
+  }
+
+  /**
+   * Returns the time of the event that a steady {@code --rate} would send at {@code steadyNanos}.
+   */
+  long applySwing(long steadyNanos) {
+    if (swingFactor == 1) {
+      return steadyNanos;
+    }
+    long phaseNanos = TimeUnit.MILLISECONDS.toNanos(swingMillis);
+    long cycleNanos = phaseNanos + phaseNanos / swingFactor;
+    long offsetNanos = steadyNanos % cycleNanos;
+    return steadyNanos / cycleNanos * 2 * phaseNanos
+        + Math.min(offsetNanos, phaseNanos)
+        + Math.max(0, offsetNanos - phaseNanos) * swingFactor;
   }
 
   public long countFillEvents(int gatewayIndex) {

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -122,5 +123,17 @@ class WorkloadTest {
                   new Line(source, scheduledNanos, new String(bytes, offset, length, ISO_8859_1))));
     }
     return lines;
+  }
+
+  @Test
+  void swingAlternatesBetweenTheRateAndAFractionOfIt() {
+    WorkloadOptions swinging = new WorkloadOptions();
+    swinging.swingFactor = 4;
+    swinging.swingMillis = 1;
+
+    assertThat(
+            LongStream.of(500_000, 1_000_000, 1_125_000, 1_250_000, 1_750_000)
+                .map(swinging::applySwing))
+        .containsExactly(500_000L, 1_000_000L, 1_500_000L, 2_000_000L, 2_500_000L);
   }
 }
