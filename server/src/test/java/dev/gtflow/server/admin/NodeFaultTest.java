@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -122,7 +123,7 @@ class NodeFaultTest {
               .writeTo("sums", Guarantee.unordered().exactlyOnce());
         };
     AdminCluster failing = new AdminCluster(1, TaskSettings.DEFAULT, simulator -> job);
-    failing.awaitResult(failing.deployJob(Map.of()));
+    failing.awaitResult(failing.deployJob(Map.of(), Optional.of(3)));
     CompletableFuture<Void> sent = failing.sendLines("key");
 
     for (int resumeCount = 0; resumeCount < 6; resumeCount++) {
