@@ -128,6 +128,22 @@ class LoadBalancingTest {
   }
 
   @Test
+  void loadThatStartsOnOneNodeFirstSplitsNothing() {
+    startNodes(1000, 1000, 1000);
+    cluster.createJob("job", 3);
+    runFor(Duration.ofSeconds(20));
+    permilles = task -> task.partition() == 0 ? 250 : 0;
+    runFor(Duration.ofSeconds(2));
+    permilles = task -> task.partition() == 0 ? 250 : 170;
+
+    for (int second = 0; second < 90; second++) {
+      runFor(Duration.ofSeconds(1));
+      assertThat(cluster.getLeader().getControl().findController().orElseThrow().getSurpluses())
+          .isEmpty();
+    }
+  }
+
+  @Test
   void addedNodeGetsTheSurplusOfEachRange() {
     startNodes(1000, 1000, 1000);
     JobInfo job = cluster.createJob("job", 3);

@@ -256,9 +256,7 @@ final class Workload {
     for (long nanos = duration.toNanos(); nanos > 0; nanos -= CHECK_INTERVAL.toNanos()) {
       simulator.runFor(Duration.ofNanos(Math.min(nanos, CHECK_INTERVAL.toNanos())));
       cluster.getNodes().forEach(node -> NodeInvariants.checkNode(node, cluster.getShape()));
-      if (rangeChanger != null) {
-        rangeChanger.checkOtherChanges();
-      }
+      rangeChangers.forEach(RangeChanger::checkOtherChanges);
       if (checkCount++ % CHECKS_PER_METADATA_CHECK == 0) {
         cluster.getNodes().stream()
             .limit(MAX_CHECKED_REPLICA_COUNT)

@@ -86,10 +86,7 @@ final class RangeTestJob {
   /** {@code replacement}, unless null, runs in place of the counting job. */
   RangeTestJob(DeployOptions options, @Nullable Job replacement) {
     simulator = new Simulator(1);
-    job =
-        new DeployedJob(
-            simulator,
-replacement != null ? replacement : this::buildJob, options);
+    job = new DeployedJob(simulator, replacement != null ? replacement : this::buildJob, options);
     cluster = job.getCluster();
     admin = cluster.startAdminClient();
   }

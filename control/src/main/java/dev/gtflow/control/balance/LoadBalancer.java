@@ -74,10 +74,13 @@ public final class LoadBalancer {
 
   private record Move(TaskId task, int permille, LoadedNode target, double maxUtilization) {}
 
+  /** The first and the last step that found a node unused. */
+  private record UnusedPeriod(long startNanos, long endNanos) {}
+
   /** Keeps a task that has moved on its node, and longer each time. */
   private record Pin(long endNanos, long durationNanos) {}
 
-  private final Map<String, Long> unusedNanosByNodeId = new HashMap<>();
+  private final Map<String, UnusedPeriod> unusedPeriodsByNodeId = new HashMap<>();
   private final Map<TaskId, Pin> pins = new HashMap<>();
   private Map<String, Long> excessStartNanosByNodeId = Map.of();
 
@@ -156,15 +159,27 @@ public final class LoadBalancer {
       return plan;
     }
 
-    /** While tasks start, some have not reported yet, so their nodes only seem unused. */
+    /** When tasks or their load start, a node that has not reported it yet only seems unused. */
     private void updateUnusedNodes() {
-      unusedNanosByNodeId.values().removeIf(nanos -> nowNanos - nanos > SPREADING_NANOS);
       if (nodes.stream().noneMatch(node -> node.isWarmingUp)) {
         targets.stream()
             .filter(node -> node.computeUtilization(0) < UNUSED_FACTOR * meanUtilization)
             .filter(node -> -computeExcessPermille(node) >= getMinTaskPermille(isSparse) / 2.0)
-            .forEach(node -> unusedNanosByNodeId.put(node.id, nowNanos));
+            .forEach(
+                node ->
+                    unusedPeriodsByNodeId.merge(
+                        node.id,
+                        new UnusedPeriod(nowNanos, nowNanos),
+                        (old, unused) -> new UnusedPeriod(old.startNanos(), nowNanos)));
       }
+      unusedPeriodsByNodeId
+          .values()
+          .removeIf(
+              period ->
+                  nowNanos - period.endNanos()
+                      > (period.endNanos() - period.startNanos() < Urgency.SPREADING.delayNanos
+                          ? 0
+                          : SPREADING_NANOS));
     }
 
     private Optional<Urgency> findUrgency(LoadedNode source) {
@@ -173,7 +188,8 @@ public final class LoadBalancer {
       } else if (source.cpuPercent >= PRESSURE_PERCENT
           && source.cpuPercent >= minTargetPercent + MIN_HEADROOM_PERCENT) {
         return Optional.of(Urgency.PRESSURE);
-      } else if (!unusedNanosByNodeId.isEmpty() && !unusedNanosByNodeId.containsKey(source.id)) {
+      } else if (!unusedPeriodsByNodeId.isEmpty()
+          && !unusedPeriodsByNodeId.containsKey(source.id)) {
         return Optional.of(Urgency.SPREADING);
       }
       // Virtual machines differ that much by chance.

@@ -25,11 +25,11 @@ public final class LoadedNode {
     this.isTarget = isTarget;
   }
 
-  /** Adds a task. While one {@code isTaskWarmingUp}, the node gives up none. */
+  /** Adds a task. While one with a load {@code isTaskWarmingUp}, the node gives up none. */
   public void addTask(TaskId task, int permille, boolean isTaskWarmingUp) {
     permilleByTask.put(task, permille);
     loadPermille += permille;
-    isWarmingUp |= isTaskWarmingUp;
+    isWarmingUp |= isTaskWarmingUp && permille >= LoadBalancer.getMinTaskPermille(false);
   }
 
   void removeTask(TaskId task, int permille) {
