@@ -308,6 +308,15 @@ components:
               producer: { type: string }
               completeBeforeMillis: { type: integer, format: int64, description: The least int64 if it has no mark yet. }
         laggingProducers: { type: array, items: { $ref: "#/components/schemas/LaggingProducer" } }
+        consumers:
+          type: array
+          description: The jobs that read its sinks.
+          items:
+            type: object
+            properties:
+              sink: { type: string }
+              job: { type: string }
+              heldRecordCount: { type: integer, format: int64, nullable: true, description: The records that the job has yet to read. Null if a task did not answer. }
         readerGroups: { type: array, items: { $ref: "#/components/schemas/GroupSummary" } }
         stages: { type: array, items: { $ref: "#/components/schemas/StageSummary" } }
         channels: { type: array, items: { $ref: "#/components/schemas/ChannelSummary" } }

@@ -203,7 +203,7 @@ check_mutation mark_ignores_slow_senders SenderMarks \
   'return millis;' 'return Arrays.stream(marks).max().orElseThrow();'
 check_mutation mark_overtakes_timers MarkTracker \
   'hasDueTimer ? getTimerOutputMillis(vertex) :' ''
-check_mutation mark_overtakes_interval_join MarkTracker \
+check_mutation mark_overtakes_interval_join MarkVertex \
   'stage.windows().map(WindowSpec::getOutputDelayMillis).orElse(0L)' '0'
 check_mutation expiry_ignores_later_put ExpiringMap \
   'writeMillis > queuedMillis' 'false'
@@ -341,6 +341,26 @@ check_mutation drain_ignores_pending_work ChainDriver \
   'loop.nowNanos() - lastOpenNanos < MAX_CALL_DRAIN_NANOS' 'false'
 check_mutation queue_of_pending_work_is_unbounded AsyncCalls \
   'pending.size() < pendingLimit &&' ''
+
+options=(--jobs CHAINED --faults 'RANGE_CHANGES,SLOW_STAGES,POWER_LOSS_EVERYWHERE,SLOW_DISK,FLUSH_AND_READ')
+check_mutation chained_retention_ignores_hold SinkReadService \
+  'Math.min(offset, expiry.holds().findHeldOffset(owner.getTaskId()))' 'offset'
+check_mutation chained_hold_follows_processed_records SourcePositions \
+  'return durablePositions;' 'return encodePositions();'
+check_mutation chained_partial_chunk_counts_own_records RangeInput \
+  'selection.indexes().applyAsInt(processedCount)' 'processedCount'
+check_mutation chained_child_forgets_cursor SourcePositions \
+  'new Position(part, position.cursor(),' 'new Position(part, Optional.empty(),'
+check_mutation chained_join_ignores_positions RangeCursors \
+  '&& !isEqual' '&& false'
+check_mutation chained_key_selector_is_ignored RecordSelector \
+  'return source.key().isEmpty()' 'return true'
+check_mutation chained_mark_of_fastest_partition JobReader \
+  '.min()' '.max()'
+check_mutation chained_mark_needs_a_record SinkPartition \
+  'markMillis > checkpointedMarkMillis' 'false'
+check_mutation chained_flush_omits_upstream LinkGuard \
+  'upstream.state() == JobState.STOPPED' 'true'
 
 run_seeds() {
   mvn -B -q -Dquick -pl storage -am test -Dtest=LogTest -Dsurefire.failIfNoSpecifiedTests=false

@@ -69,12 +69,16 @@ function renderVerdict(job, verdict) {
     ({ producer, source, lagMillis, cause }) =>
       `Producer “${producer}” of ${source} is ${formatDuration(lagMillis)} behind: ${cause}.`,
   );
+  const consumers = job.consumers.map(
+    ({ sink, job: name, heldRecordCount }) =>
+      `Sink “${sink}” keeps ${heldRecordCount ?? "the"} records that job “${name}” has yet to read.`,
+  );
   getElement("verdict").className = verdict.state;
   updateChildren(getElement("verdict-title"), verdict.title);
   updateChildren(
     getElement("verdict-details"),
     verdict.details.map((paragraph) => createElement("p", {}, paragraph)),
-    [...job.warnings, ...producers].map((text) => createNote(text)),
+    [...job.warnings, ...producers, ...consumers].map((text) => createNote(text)),
   );
 }
 

@@ -110,6 +110,7 @@ final class StatusCommand implements Callable<Integer> {
     job.recordCounts().forEach(output::println);
     job.eventTimeProgress()
         .forEach(progress -> output.println(TextTable.sanitizeText(progress.toString())));
+    job.consumers().forEach(consumer -> output.println(consumer.describeHold()));
     job.laggingProducers()
         .forEach(producer -> output.println(TextTable.sanitizeText(producer.describeLag())));
     job.readerGroups()

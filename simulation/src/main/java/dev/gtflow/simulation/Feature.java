@@ -68,6 +68,7 @@ enum Feature {
   CHAINED_KEY_SELECTOR("server.upstream.RecordSelector#computeKeyHash"),
   CHAINED_PARTIAL_CHUNK("client.FetchedChunk#createCursorAfter"),
   CHAINED_IMPORT("server.upstream.SourcePositions#importPosition"),
+  CHAINED_JOIN("server.upstream.PositionJoiner#hasOwnCursor"),
   CHAINED_HOLD("server.upstream.ConsumerProgress#findNextOffset"),
   GROUP_COMMIT("server.group.ReaderGroup#tryCommit"),
   GROUP_SLICE_JOIN("client.RangeCursors#joinCursors"),

@@ -35,12 +35,14 @@ import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.JobSummary;
+import dev.gtflow.protocol.admin.SinkConsumer;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.auth.TokenId;
 import dev.gtflow.protocol.auth.TokenScope;
 import dev.gtflow.protocol.auth.TokenScope.Access;
 import dev.gtflow.protocol.auth.TokenScope.Grant;
 import dev.gtflow.protocol.auth.TokenSecret;
+import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.Principal;
@@ -139,7 +141,7 @@ class ChainedClusterTest {
     simulator.runFor(Duration.ofSeconds(60));
 
     RangeTestJob.assertCounts(read(UP).records(), 2, 3);
-    // STATUS
+    assertThat(getSummary(UP).consumers()).containsExactly(new SinkConsumer(SINK, DOWN, 128L));
 
     await(admin.changeJob(DOWN, ChangeJob.Action.RESUME));
     await(admin.flushJob(DOWN, TIMEOUT));
@@ -165,6 +167,30 @@ class ChainedClusterTest {
     await(admin.flushJob(DOWN, TIMEOUT));
     await(trimSink(end));
     assertThat(read(UP).records()).isEmpty();
+  }
+
+  @Test
+  void mergedTasksReturnToOneReaderEach() {
+    deployBoth(Map.of());
+    for (int round = 0; round < 10; round++) {
+      sendLines();
+      await(
+          admin.repartitionJob(
+              round % 3 == 2 ? UP : DOWN, Optional.of(round % 2 == 0 ? 7 : 2), Map.of()));
+    }
+    await(admin.flushJob(DOWN, TIMEOUT));
+    simulator.runFor(Duration.ofSeconds(10));
+    sendLines();
+    await(admin.flushJob(DOWN, TIMEOUT));
+
+    RangeTestJob.assertCounts(read(DOWN).records(), 1, 11);
+    assertThat(
+            cluster.getNodes().stream()
+                .flatMap(node -> node.getNode().getMetrics().collectSamples().stream())
+                .filter(sample -> sample.name().equals("gtflow_chained_readers"))
+                .mapToDouble(Metrics.Sample::value)
+                .sum())
+        .isEqualTo(2);
   }
 
   @Test

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param warnings the defects that an earlier release left: broken type rules, stale HTTP positions
  * @param recordCounts the dropped, held and late records that its running tasks report
  * @param readerGroups as of a few seconds ago
+ * @param consumers the jobs that read its sinks
  * @param tasks the tasks that run stages, upstream first
  * @param systemTasks the tasks that relay HTTP input and store the jar
  */
@@ -29,6 +30,7 @@ public record JobSummary(
     List<EventTimeProgress> eventTimeProgress,
     List<LaggingProducer> laggingProducers,
     List<GroupSummary> readerGroups,
+    List<SinkConsumer> consumers,
     List<StageSummary> stages,
     List<ChannelSummary> channels,
     List<TaskSummary> tasks,

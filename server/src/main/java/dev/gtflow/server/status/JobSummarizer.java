@@ -18,6 +18,7 @@ import dev.gtflow.protocol.admin.JobSummary.StageSummary;
 import dev.gtflow.protocol.admin.LaggingProducer;
 import dev.gtflow.protocol.admin.Partitioning;
 import dev.gtflow.protocol.admin.RecordCount;
+import dev.gtflow.protocol.admin.SinkConsumer;
 import dev.gtflow.protocol.admin.StageLoad;
 import dev.gtflow.protocol.admin.StageState;
 import dev.gtflow.protocol.admin.StageTotals;
@@ -65,7 +66,10 @@ final class JobSummarizer {
     this.statuses = statuses;
   }
 
-  JobSummary summarizeJob(List<Partitioning> partitioningReports, List<GroupSummary> readerGroups) {
+  JobSummary summarizeJob(
+      List<Partitioning> partitioningReports,
+      List<GroupSummary> readerGroups,
+      List<SinkConsumer> consumers) {
     List<TaskSummary> tasks = new ArrayList<>();
     List<TaskSummary> systemTasks = new ArrayList<>();
     for (TaskGroup group : job.groups()) {
@@ -118,6 +122,7 @@ final class JobSummarizer {
                 .filter(Objects::nonNull)
                 .flatMap(status -> status.laggingProducers().stream())),
         readerGroups,
+        consumers,
         plan.chains().stream()
             .flatMap(chain -> chain.stages().stream().map(stage -> summarizeStage(chain, stage)))
             .toList(),

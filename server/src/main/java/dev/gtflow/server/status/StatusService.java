@@ -13,6 +13,7 @@ import dev.gtflow.protocol.admin.ClusterStatus.NodeSummary;
 import dev.gtflow.protocol.admin.DiskUsage;
 import dev.gtflow.protocol.admin.GetStatus;
 import dev.gtflow.protocol.admin.JobSummary;
+import dev.gtflow.protocol.admin.SinkConsumer;
 import dev.gtflow.protocol.admin.StageHistory;
 import dev.gtflow.protocol.auth.Authenticator;
 import dev.gtflow.protocol.cluster.ClusterView;
@@ -27,6 +28,7 @@ import dev.gtflow.protocol.net.ServerAddress;
 import dev.gtflow.runtime.monitor.TaskStatus;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.server.access.Caller;
+import dev.gtflow.server.upstream.ConsumerStatuses;
 import dev.gtflow.storage.node.Storage;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -109,13 +111,14 @@ public final class StatusService {
   /** Concurrent callers share one round of requests to the nodes. */
   public CompletableFuture<ClusterStatus> getStatus() {
     if (latestStatus.isDone()) {
+      var reports = collector.collectReports(services.cluster().getNodes());
+      var startupReports =
+          collector.collectByAddress(control.isConnected() ? List.of() : knownServers.get());
+      var consumers = ConsumerStatuses.collectConsumers(services);
       latestStatus =
-          collector
-              .collectReports(services.cluster().getNodes())
-              .thenCombine(
-                  collector.collectByAddress(
-                      control.isConnected() ? List.of() : knownServers.get()),
-                  this::createStatus);
+          CompletableFuture.allOf(reports, startupReports, consumers)
+              .thenApply(
+                  unused -> createStatus(reports.join(), startupReports.join(), consumers.join()));
     }
     return latestStatus;
   }
@@ -131,7 +134,8 @@ public final class StatusService {
 
   private ClusterStatus createStatus(
       Map<String, StatusCollector.NodeReport> reports,
-      Map<String, StatusCollector.NodeReport> startupReports) {
+      Map<String, StatusCollector.NodeReport> startupReports,
+      Map<Long, List<SinkConsumer>> consumersByJobId) {
     Map<TaskId, TaskStatus> taskStatuses = collector.mergeStatuses(reports.values());
     ClusterView cluster = services.cluster();
     List<String> warnings = new ArrayList<>();
@@ -183,7 +187,8 @@ public final class StatusService {
                       .findOwner(ReaderGroups.getCoordinatorTask(job.id()))
                       .map(owner -> reports.get(owner.id()))
                       .map(report -> report.readerGroups().get(job.id()))
-                      .orElse(List.of())));
+                      .orElse(List.of()),
+                  consumersByJobId.getOrDefault(job.id(), List.of())));
     }
     int spareVoterCount =
         control

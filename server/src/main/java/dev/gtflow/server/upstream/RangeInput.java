@@ -72,11 +72,6 @@ final class RangeInput {
                     }));
   }
 
-  /** Returns whether the position is that of the follower's last delivery to arrive. */
-  boolean isIdle() {
-    return deliveries.isEmpty();
-  }
-
   long getWaitNanos() {
     RangeFollower current = follower;
     return current == null

@@ -7,14 +7,17 @@ import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.plan.SourceEncoder;
 import dev.gtflow.api.internal.plan.StageCode;
 import dev.gtflow.client.FetchedChunk;
+import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.range.HashRange;
+import dev.gtflow.protocol.read.EncodedChunk;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.read.RecordAttributes;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
 import dev.gtflow.protocol.wire.WireWriter;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 
 /**
  * Turns a sink's chunk into input of a source: the records of one hash range, in the source's
@@ -29,11 +32,18 @@ final class RecordSelector {
    */
   record Selection(Bytes records, IntUnaryOperator indexes) {}
 
+  /** For each record: its hash, its start and any event time. */
+  private static final int OVERHEAD_BYTES = 16;
+
+  private final JobInfo job;
+  private final DecodedChunks cache;
   private final Stage source;
   private final Schema schema;
   private final SourceEncoder encoder;
 
-  RecordSelector(Stage source, StageCode code) {
+  RecordSelector(JobInfo job, Stage source, StageCode code, DecodedChunks cache) {
+    this.job = job;
+    this.cache = cache;
     this.source = source;
     encoder = new SourceEncoder(source, code);
     schema = source.getValueSchema();
@@ -45,28 +55,42 @@ final class RecordSelector {
     if (source.isCompleteEndpoint() && !attributes.hasTimes()) {
       throw new RequestException(
           ReadRequest.INVALID_CURSOR,
-          "partition %d has records without event times, from before the sink was written with writeEventsTo"
+          "partition %d has records without event times, from before the sink was written with writeEventsTo; delete this job, trim them, and deploy it again"
               .formatted(fetched.task().partition()));
     }
-    Bytes records = fetched.decodeBatch().convertTo(schema).records();
-    if (source.isCompleteEndpoint()) {
-      records = addEventTimes(records, attributes.decodeTimes());
-    }
     if (range.containsRange(fetched.range())) {
-      return new Selection(records, index -> index);
+      return new Selection(decodeRecords(fetched), index -> index);
     }
-    WireWriter selected = new WireWriter(records.length() / 2);
-    int[] indexes = new int[fetched.chunk().recordCount()];
-    int selectedCount = 0;
-    RecordCursor record = new RecordCursor(records);
-    for (int index = 0; record.advance(); index++) {
-      if (range.containsHash(computeHash(fetched, index, record))) {
-        selected.writeVarInt(record.getLength());
-        selected.writeRaw(record.getArray(), record.getOffset(), record.getLength());
-        indexes[selectedCount++] = index;
-      }
+    EncodedChunk chunk = fetched.chunk();
+    Supplier<IndexedRecords> decoder =
+        () ->
+            new IndexedRecords(
+                decodeRecords(fetched),
+                chunk.recordCount(),
+                (index, record) -> computeHash(fetched, index, record));
+    if (!attributes.hasHashes() && source.key().isPresent()) {
+      // A key selector that blocks must not block other tasks.
+      return decoder.get().selectRecords(range);
     }
-    return new Selection(selected.toBytes(), index -> indexes[index]);
+    DecodedChunks.Key key =
+        new DecodedChunks.Key(
+            job.id(),
+            job.version(),
+            source.name(),
+            fetched.task(),
+            chunk.firstOffset(),
+            chunk.recordCount());
+    int byteCount =
+        Math.max(chunk.uncompressedBytes(), chunk.data().length())
+            + OVERHEAD_BYTES * (chunk.recordCount() + 1);
+    return cache.getOrDecode(key, byteCount, decoder).selectRecords(range);
+  }
+
+  private Bytes decodeRecords(FetchedChunk fetched) {
+    Bytes records = fetched.decodeBatch().convertTo(schema).records();
+    return source.isCompleteEndpoint()
+        ? addEventTimes(records, fetched.chunk().attributes().decodeTimes())
+        : records;
   }
 
   private int computeHash(FetchedChunk fetched, int index, RecordCursor record) {

@@ -1,6 +1,7 @@
 package dev.gtflow.server.upstream;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.api.internal.graph.Stage;
@@ -18,18 +19,23 @@ import dev.gtflow.runtime.task.TaskContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One task's part of a source that reads the sink of another job. Task loop only. */
 final class SinkSource implements RangeInput.Source {
-  /** Creates a follower, on the main loop. */
-  interface FollowerFactory {
+  /** The sink that the source reads. Call it on the main loop. */
+  interface Upstream {
     RangeFollower createFollower(SourcePositions.Position start, RangeFollower.Listener listener);
+
+    /** See {@link PositionJoiner#joinPositions}. */
+    List<SourcePositions.Position> joinPositions(List<SourcePositions.Position> positions);
   }
 
   /** The sink's commits have set the pace, so their records wait only for this part of a tick. */
   private static final int CHECKPOINTS_PER_TICK = 8;
 
+  private static final long JOIN_INTERVAL_NANOS = MILLISECONDS.toNanos(700);
   private static final long REOPEN_DELAY_NANOS = SECONDS.toNanos(1);
 
   private final TaskContext context;
@@ -37,7 +43,7 @@ final class SinkSource implements RangeInput.Source {
   private final Stage stage;
   private final SourcePositions positions;
   private final InputQueue queue;
-  private final FollowerFactory followerFactory;
+  private final Upstream upstream;
   private final List<RangeInput> inputs = new ArrayList<>();
 
   /** Null unless the source is reading. */
@@ -46,12 +52,11 @@ final class SinkSource implements RangeInput.Source {
   private boolean isCheckpointScheduled;
   private boolean isReopenScheduled;
 
-  SinkSource(
-      TaskContext context, EventLoop mainLoop, Stage stage, FollowerFactory followerFactory) {
+  SinkSource(TaskContext context, EventLoop mainLoop, Stage stage, Upstream upstream) {
     this.context = context;
     this.mainLoop = mainLoop;
     this.stage = stage;
-    this.followerFactory = followerFactory;
+    this.upstream = upstream;
     positions = new SourcePositions(SourceParents.getRange(context));
     context.addParticipant(SourcePositions.getSectionName(stage.name()), positions);
     queue = context.getSourceQueue(stage.name());
@@ -63,10 +68,11 @@ final class SinkSource implements RangeInput.Source {
     return positions;
   }
 
-  void startReading(LoadedJob code) {
-    selector = new RecordSelector(stage, code.getCode(stage.name()));
+  void startReading(LoadedJob code, DecodedChunks cache) {
+    selector = new RecordSelector(context.getJob(), stage, code.getCode(stage.name()), cache);
     queue.advanceMark(positions.computeMarkMillis());
     openInputs();
+    scheduleJoin();
   }
 
   void stopReading() {
@@ -144,13 +150,41 @@ final class SinkSource implements RangeInput.Source {
     for (SourcePositions.Position start : positions.listPositions()) {
       RangeInput input = new RangeInput(context, this, start);
       inputs.add(input);
-      input.start(listener -> followerFactory.createFollower(start, listener), mainLoop);
+      input.start(listener -> upstream.createFollower(start, listener), mainLoop);
     }
   }
 
   private void closeInputs() {
     inputs.forEach(input -> input.close(mainLoop));
     inputs.clear();
+  }
+
+  private void scheduleJoin() {
+    if (selector != null && positions.listPositions().size() > 1) {
+      context.getLoop().schedule(JOIN_INTERVAL_NANOS, this::requestJoin);
+    }
+  }
+
+  private void requestJoin() {
+    List<SourcePositions.Position> separate = positions.listPositions();
+    CompletableFuture<List<SourcePositions.Position>> join =
+        CompletableFuture.supplyAsync(
+            () -> upstream.joinPositions(separate), context::executeOnMainLoop);
+    Futures.reportFailure(
+        join.thenAcceptAsync(
+            joined -> {
+              // No inputs are open while a failure waits to be confirmed.
+              if (joined.size() < separate.size()
+                  && separate.equals(positions.listPositions())
+                  && queue.getQueuedBytes() == 0
+                  && !inputs.isEmpty()) {
+                closeInputs();
+                joined.forEach(positions::setPosition);
+                openInputs();
+              }
+              scheduleJoin();
+            },
+            context.getLoop()));
   }
 
   private void scheduleReopening() {

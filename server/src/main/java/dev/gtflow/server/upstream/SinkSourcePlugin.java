@@ -2,6 +2,7 @@ package dev.gtflow.server.upstream;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.gtflow.api.internal.graph.SinkLink;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.client.route.ClusterConnection;
@@ -38,7 +39,8 @@ public final class SinkSourcePlugin implements TaskPlugin {
     record Response(List<SourcePosition> positions) {}
   }
 
-  private record Sources(TaskContext context, Map<String, SinkSource> sourcesByName)
+  private record Sources(
+      TaskContext context, Map<String, SinkSource> sourcesByName, DecodedChunks cache)
       implements TaskComponent {
     CompletableFuture<GetPositions.Response> getPositions(GetPositions request) {
       SinkSource source = sourcesByName.get(request.sourceName());
@@ -72,7 +74,7 @@ public final class SinkSourcePlugin implements TaskPlugin {
         context
             .findCode()
             .filter(code -> !context.isClosed() && context.getJob().state() != JobState.IMPORTING)
-            .ifPresent(source::startReading);
+            .ifPresent(code -> source.startReading(code, cache));
       }
       return CompletableFuture.completedFuture(null);
     }
@@ -85,6 +87,21 @@ public final class SinkSourcePlugin implements TaskPlugin {
     @Override
     public void close() {
       sourcesByName.values().forEach(SinkSource::stopReading);
+    }
+  }
+
+  private record UpstreamSink(
+      ClusterConnection connection, JobInfo consumer, SinkLink link, FetchMemory memory)
+      implements SinkSource.Upstream {
+    @Override
+    public RangeFollower createFollower(
+        SourcePositions.Position start, RangeFollower.Listener listener) {
+      return new RangeFollower(connection, consumer, link, start, memory, listener);
+    }
+
+    @Override
+    public List<SourcePositions.Position> joinPositions(List<SourcePositions.Position> positions) {
+      return PositionJoiner.joinPositions(connection, link, positions);
     }
   }
 
@@ -106,6 +123,12 @@ public final class SinkSourcePlugin implements TaskPlugin {
     this.services = services;
     this.connection = connection;
     memory = new FetchMemory(services.environment().getMemoryBudget());
+    services
+        .metrics()
+        .gauge(
+            "gtflow_chained_readers",
+            "Hash ranges of sinks that the tasks of this node read for their sources.",
+            memory::getFollowerCount);
   }
 
   @Override
@@ -125,19 +148,17 @@ public final class SinkSourcePlugin implements TaskPlugin {
     JobDefinition definition = JobDefinitions.decodeDefinition(context.getJob());
     Map<String, SinkSource> sources = new LinkedHashMap<>();
     for (Stage stage : listLinkedSources(context, definition)) {
-      JobInfo job = context.getJob();
       SinkSource source =
           new SinkSource(
               context,
               services.getMainLoop(),
               stage,
-              (start, listener) ->
-                  new RangeFollower(connection, job, stage.getLink(), start, memory, listener));
+              new UpstreamSink(connection, context.getJob(), stage.getLink(), memory));
       sources.put(stage.name(), source);
       scheduleLinkCheck(context, stage, source, List.of());
     }
     if (!sources.isEmpty()) {
-      context.addComponent(new Sources(context, sources));
+      context.addComponent(new Sources(context, sources, memory.getCache()));
     }
   }
 
