@@ -10,7 +10,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link DiskFile} on a file channel. */
@@ -23,6 +25,9 @@ class OpenFile implements DiskFile {
       ThreadLocal.withInitial(
           () ->
               ByteBuffer.allocateDirect(UNCACHED_READ_BYTES + PAGE_BYTES).alignedSlice(PAGE_BYTES));
+
+  /** Finding a file store parses the table of mounts, which is too slow for each extent. */
+  private static final Map<Object, Long> BLOCK_SIZES_BY_DEVICE = new ConcurrentHashMap<>();
 
   private final Path path;
   private final FileChannel channel;
@@ -122,7 +127,11 @@ class OpenFile implements DiskFile {
   /** Returns empty if the file system has no O_DIRECT for pages. */
   static Optional<FileChannel> tryOpenUncached(Path path, StandardOpenOption mode) {
     try {
-      return PAGE_BYTES % Files.getFileStore(path).getBlockSize() == 0
+      Object device = Files.getAttribute(path, "unix:dev");
+      if (!BLOCK_SIZES_BY_DEVICE.containsKey(device)) {
+        BLOCK_SIZES_BY_DEVICE.put(device, Files.getFileStore(path).getBlockSize());
+      }
+      return PAGE_BYTES % BLOCK_SIZES_BY_DEVICE.getOrDefault(device, 1L) == 0
           ? Optional.of(FileChannel.open(path, mode, ExtendedOpenOption.DIRECT))
           : Optional.empty();
     } catch (IOException | UnsupportedOperationException e) {
