@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.protocol.cluster.StripeGroups;
+import dev.gtflow.protocol.env.HeapShares;
 import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.identity.SupersededException;
 import dev.gtflow.protocol.metrics.Metrics;
@@ -18,6 +19,7 @@ import dev.gtflow.runtime.guard.ExitSuspects;
 import dev.gtflow.runtime.guard.HeapRecovery;
 import dev.gtflow.runtime.guard.HeapWatchdog;
 import dev.gtflow.runtime.spec.TaskSettings;
+import dev.gtflow.runtime.state.CacheGovernor;
 import dev.gtflow.runtime.state.StateMemory;
 import dev.gtflow.server.artifact.JobClassLoader;
 import dev.gtflow.server.http.DashboardFiles;
@@ -118,6 +120,14 @@ public final class NodeProcess {
     StateMemory state = node.getTaskHost().getStateMemory();
     // State grows far beyond its limit only in a call that does not return.
     HeapWatchdog.setStateBytesSource(() -> Math.min(state.getUsedBytes(), state.getLimitBytes()));
+    HeapWatchdog.setCollectionListener(
+        new CacheGovernor(HeapShares.CURRENT, state, environment.getMemoryBudget())
+            ::recordCollection);
+    node.getMetrics()
+        .gauge(
+            "gtflow_state_cache_limit_bytes",
+            "The size above which keyed state is evicted.",
+            () -> (double) state.getCacheBytes());
     registerProcessMetrics();
     try (HttpServer http = createHttpServer();
         KafkaListener kafka = createKafkaListener()) {

@@ -34,8 +34,18 @@ final class ProcessFaults {
     schedule.applyTemporarily(node.getProcess()::losePower, node::ensureRunning);
   }
 
-  /** Restarts servers with a budget so small that their buffers compete for it. */
+  /**
+   * Shrinks all caches of state, and restarts servers with a budget so small that their buffers
+   * compete for it.
+   */
   void lowerMemoryLimits() {
+    for (SimulatedNode node : workload.getCluster().getNodes()) {
+      if (node.getProcess().isAlive()) {
+        node.getProcess()
+            .getMainLoop()
+            .execute(() -> node.getNode().getTaskHost().getStateMemory().setCacheBytes(0));
+      }
+    }
     for (SimulatedNode server : schedule.drawServers()) {
       server.setMemoryLimit(MIN_MEMORY_LIMIT_BYTES << random.nextInt(4));
       server.restartProcess();

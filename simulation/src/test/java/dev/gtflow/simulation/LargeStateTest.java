@@ -127,6 +127,25 @@ class LargeStateTest {
   }
 
   @Test
+  void sinksAreReadableAfterAFailoverOnFullDisks() {
+    simulator.await(job.startRepartition(Optional.of(3), Map.of()), DeployedJob.TIMEOUT);
+    job.getCluster().getServers().forEach(server -> server.getDisk().setCapacityBytes(LIVE_BYTES));
+    appendKeys(producer, 2 * KEY_COUNT);
+    simulator.runFor(Duration.ofSeconds(60));
+    List<String> records = job.readSink("out", Codecs.STRING);
+
+    job.getCluster().getServers().get(0).getProcess().losePower();
+    simulator.runFor(Duration.ofSeconds(30));
+
+    assertThat(job.readSink("out", Codecs.STRING)).hasSizeGreaterThanOrEqualTo(records.size());
+    job.getCluster()
+        .getServers()
+        .forEach(server -> server.getDisk().setCapacityBytes(10 * LIVE_BYTES));
+    updateKeys(0);
+    assertEachKeyWasUpdatedTwice();
+  }
+
+  @Test
   void deletedStateFreesTheDisksWithinTwoMinutes() {
     updateKeys(KEY_COUNT);
     isDeleting = true;

@@ -1,6 +1,7 @@
 package dev.gtflow.storage;
 
 import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.env.HeapShares;
 import java.time.Duration;
 
 /**
@@ -19,14 +20,11 @@ public record StorageSettings(
     long indexedShardCount,
     Duration repairDelay) {
 
-  // An index entry takes about 80 bytes, and several times that while its file is compacted.
-  private static final int HEAP_BYTES_PER_SHARD = 1536;
-
   public static final StorageSettings DEFAULT =
       new StorageSettings(
           32 << 20,
           32 << 20,
-          Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SHARD,
+          HeapShares.CURRENT.getMaxShardCount(),
           1 << 16,
           Duration.ofSeconds(15));
 

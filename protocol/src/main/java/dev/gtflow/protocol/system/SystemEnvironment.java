@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.env.HeapShares;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.net.Futures;
@@ -39,7 +40,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final CpuMeter cpuMeter =
       new CpuMeter(Path.of("/"), SystemEnvironment::samplePlatformPercent);
 
-  private final MemoryBudget memoryBudget = new MemoryBudget(Runtime.getRuntime().maxMemory() / 4);
+  private final MemoryBudget memoryBudget = new MemoryBudget(HeapShares.CURRENT.getBufferBytes());
 
   private final SecureRandom seedSource = new SecureRandom();
   private final Set<ThreadPoolExecutor> executors = ConcurrentHashMap.newKeySet();

@@ -15,8 +15,6 @@ import java.util.function.BooleanSupplier;
 
 /** A source or inbound channel of a chain. It pauses only for the outputs that it can reach. */
 public final class ChainInput {
-  /** Above the node's limit, each input may still add this fraction, so none can block another. */
-  private static final int STATE_RESERVE_DIVISOR = 128;
 
   /**
    * A slice is prefetched and parsed together, and the limit of the state applies between slices.
@@ -72,7 +70,7 @@ public final class ChainInput {
     StateMemory memory = invocation.store.getNodeMemory();
     return invocation.store.getLog().isBacklogged()
         || (Math.min(usedReserveBytes, invocation.store.getLog().getGrowthBytes())
-                > memory.getLimitBytes() / STATE_RESERVE_DIVISOR
+                > memory.getInputReserveBytes()
             && memory.isShareExhausted());
   }
 

@@ -9,6 +9,7 @@ import java.lang.management.MemoryType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
@@ -31,6 +32,7 @@ public final class HeapWatchdog {
   private record Baseline(long callId, long usedBytes, long stateBytes, long allocatedBytes) {}
 
   private static volatile LongSupplier stateBytesSource = () -> 0;
+  private static volatile BiConsumer<Long, Boolean> collectionListener = (usedBytes, isFull) -> {};
 
   private final long maxHeapBytes;
   private final ToLongFunction<Thread> allocatedBytesOf;
@@ -67,6 +69,13 @@ public final class HeapWatchdog {
               null,
               null);
     }
+  }
+
+  /**
+   * {@code listener} gets the heap in use after each collection, and whether that was a full one.
+   */
+  public static void setCollectionListener(BiConsumer<Long, Boolean> listener) {
+    collectionListener = listener;
   }
 
   public static void setStateBytesSource(LongSupplier source) {
@@ -154,6 +163,7 @@ public final class HeapWatchdog {
     if (usedBytes > 0) {
       // The pauses of a concurrent collector report no usage.
       publishLimit(usedBytes, isFullCollection);
+      collectionListener.accept(usedBytes, isFullCollection);
       isCollectionPending &= !isFullCollection;
       if (checkThreads(usedBytes, stateBytesSource.getAsLong(), isFullCollection)
           && !isCollectionPending) {

@@ -5,6 +5,7 @@ import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.env.ClusterClock;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.env.HeapShares;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.Peer;
@@ -27,8 +28,6 @@ public record NodeServices(
     ClusterClock clock,
     ChannelMemory channelMemory,
     RunServices runs) {
-  /** The indexes and filters of runs may take this fraction of the heap. */
-  private static final int PAGE_CACHE_DIVISOR = 12;
 
   public NodeServices(
       Environment environment,
@@ -48,9 +47,7 @@ public record NodeServices(
         clock,
         new ChannelMemory(environment.getMemoryBudget(), cluster),
         new RunServices(
-            environment,
-            logService.getRangeReader(),
-            Runtime.getRuntime().maxMemory() / PAGE_CACHE_DIVISOR));
+            environment, logService.getRangeReader(), HeapShares.CURRENT.getRunIndexBytes()));
   }
 
   public EventLoop getMainLoop() {

@@ -12,4 +12,8 @@ import java.util.Map;
  * @param inheritedIndexes the same for the logs of other tasks that it refers to
  */
 public record ManifestSnapshot(
-    Bytes bytes, long flushNumber, long[] trimIndexes, Map<LogId, Long> inheritedIndexes) {}
+    Bytes bytes, long flushNumber, long[] trimIndexes, Map<LogId, Long> inheritedIndexes) {
+  public ManifestSnapshot withoutBytes() {
+    return new ManifestSnapshot(Bytes.EMPTY, flushNumber, trimIndexes, inheritedIndexes);
+  }
+}

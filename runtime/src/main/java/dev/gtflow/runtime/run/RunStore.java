@@ -172,6 +172,14 @@ public final class RunStore {
     return inheritedIndexes;
   }
 
+  /**
+   * Bounds the inline runs, and the recent pages. {@link #addFlush} must follow in the same action.
+   */
+  public void limitMemory(long byteCount) {
+    policy.limitInlineBytes(byteCount);
+    reader.limitRecentBytes(byteCount);
+  }
+
   public RunWriter startFlush() {
     RunSettings settings = context.settings();
     return new RunWriter(

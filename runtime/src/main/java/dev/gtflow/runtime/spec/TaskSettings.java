@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.spec;
 
+import dev.gtflow.protocol.env.HeapShares;
 import dev.gtflow.runtime.checkpoint.CheckpointLimits;
 import java.time.Duration;
 
@@ -50,7 +51,7 @@ public record TaskSettings(
         reservedCreditBytes,
         (int) Math.max(wakeUpBytes, Math.min(MAX_WAKE_UP_BYTES, heapBytes / 768)),
         checkpointLimits,
-        heapBytes / 5 * 2);
+        new HeapShares(heapBytes).getStateBytes());
   }
 
   /** Returns these settings with another source interval, and an eighth of it downstream. */

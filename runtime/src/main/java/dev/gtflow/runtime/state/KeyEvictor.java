@@ -1,5 +1,7 @@
 package dev.gtflow.runtime.state;
 
+import static dev.gtflow.runtime.state.StateMemory.HEADROOM_DIVISOR;
+
 import dev.gtflow.api.codec.Text;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -113,7 +115,7 @@ final class KeyEvictor {
       }
       store.account.reportBytes();
       if (evictableBytes > 0
-          && !memory.isExhausted()
+          && memory.getExcessBytes() <= limitBytes / HEADROOM_DIVISOR
           && sumPendingEntryBytes() > limitBytes / ENTRY_FLUSH_DIVISOR) {
         // The stores with the most such entries flush.
         return memory.getExcessBytes() <= 0
@@ -218,7 +220,7 @@ final class KeyEvictor {
     return memory.evictors.stream().mapToLong(evictor -> evictor.pendingEntryBytes).sum();
   }
 
-  private void requestEviction() {
+  void requestEviction() {
     if (!isWakeUpPending) {
       isWakeUpPending = true;
       wakeUp.run();

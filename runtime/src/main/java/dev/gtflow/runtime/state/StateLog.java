@@ -67,6 +67,7 @@ public final class StateLog implements CheckpointParticipant {
   private final CacheWarmer warmer;
   private final FlushSchedule schedule;
   private final StateReplay replay;
+  private final ReplayThrottle throttle;
   private final BackgroundCheck check;
   private Pass pass = Pass.NONE;
 
@@ -86,9 +87,6 @@ public final class StateLog implements CheckpointParticipant {
   private boolean hasCommitted;
   private long writtenSectionCount;
   private long durableSectionCount;
-
-  /** Completes when the runs next change, if a replay or an import has flushed. */
-  private CompletableFuture<Void> capacity = CompletableFuture.completedFuture(null);
 
   private long runHeapBytes;
   private long bytesAfterFlush;
@@ -125,6 +123,7 @@ public final class StateLog implements CheckpointParticipant {
     warmer = new CacheWarmer(cache, memory);
     schedule = new FlushSchedule(store, context);
     replay = new StateReplay(store, columns, context);
+    throttle = new ReplayThrottle(context.loop());
     check = new BackgroundCheck(store, context.loop());
     meter = new StateMeter(store.account, getRuns().getStatistics());
   }
@@ -162,6 +161,7 @@ public final class StateLog implements CheckpointParticipant {
   void close() {
     evictor.close();
     check.close();
+    throttle.close();
     replay.close();
     schedule.cancelTimers();
     getRuns().close();
@@ -239,12 +239,13 @@ public final class StateLog implements CheckpointParticipant {
     Optional<ManifestSnapshot> manifest =
         isManifestDue() || (flags != 0 && passFlushBytes == 0)
             ? Optional.of(getRuns().takeManifest())
-                .filter(taken -> taken.flushNumber() >= lastFlushNumber)
+                .filter(taken -> taken.flushNumber() >= lastFlushNumber || mayOmitFlush())
             : Optional.empty();
+    boolean hasLastFlush =
+        manifest.filter(taken -> taken.flushNumber() >= lastFlushNumber).isPresent();
     boolean trimsMuch =
-        manifest.isPresent()
-            && (hasUnloggedState || (pass == Pass.STORING && getRuns().hasStoredRuns()));
-    if (manifest.isPresent() && pass == Pass.STORING) {
+        hasLastFlush && (hasUnloggedState || (pass == Pass.STORING && getRuns().hasStoredRuns()));
+    if (hasLastFlush && pass == Pass.STORING) {
       flags |= ENDS_FLUSH;
       pass = Pass.NONE;
       hasUnloggedState = false;
@@ -263,12 +264,14 @@ public final class StateLog implements CheckpointParticipant {
             manifest.map(this::createRoot),
             changes);
     writtenSectionCount++;
+    // The checkpoint has a copy of the inline runs, so they need not outlive it here.
+    Optional<ManifestSnapshot> trims = manifest.map(ManifestSnapshot::withoutBytes);
     return new CheckpointSection(
         section.encodeParts(),
         () -> {
           durableSectionCount++;
           releaseChanges.run();
-          manifest.ifPresent(getRuns()::confirmManifest);
+          trims.ifPresent(getRuns()::confirmManifest);
           isAppendNeeded |= trimsMuch;
           hasCommitted = true;
         });
@@ -297,7 +300,9 @@ public final class StateLog implements CheckpointParticipant {
     boolean isShort = !evictor.tryFreeMemory(getKeyBytes());
     bytesAfterFlush = Math.min(bytesAfterFlush, getKeyBytes());
     long grownBytes = getKeyBytes() - bytesAfterFlush;
-    if (grownBytes <= memory.getLimitBytes() / MIN_UNLOGGED_DIVISOR) {
+    if (grownBytes
+        <= memory.getLimitBytes()
+            / (throttle.isStalled() ? UNLOGGED_DIVISOR : MIN_UNLOGGED_DIVISOR)) {
       return;
     }
     // Only another task's state, or the whole state in an earlier format, has no bound.
@@ -305,7 +310,7 @@ public final class StateLog implements CheckpointParticipant {
     if ((isShort || isLarge) && !cache.getDirtySlots().isEmpty()) {
       hasUnloggedState = true;
       if (mayWriteRuns) {
-        delayReplay();
+        throttle.pause(runHeapBytes);
       }
       flushKeys();
       evictor.tryFreeMemory(0);
@@ -319,29 +324,12 @@ public final class StateLog implements CheckpointParticipant {
 
   @Override
   public CompletableFuture<Void> awaitCapacity() {
-    return capacity;
+    return throttle.getCapacity();
   }
 
   /** Repeats {@code step} until it returns false, and waits for {@link #awaitCapacity} between. */
   public CompletableFuture<Void> runSteps(BooleanSupplier step) {
-    CompletableFuture<Void> finished = new CompletableFuture<>();
-    continueSteps(step, finished);
-    return finished;
-  }
-
-  /** A chain of futures would grow with the number of steps. */
-  private void continueSteps(BooleanSupplier step, CompletableFuture<Void> finished) {
-    try {
-      while (step.getAsBoolean()) {
-        if (!capacity.isDone()) {
-          capacity.thenRun(() -> continueSteps(step, finished));
-          return;
-        }
-      }
-    } catch (RuntimeException | Error e) {
-      finished.completeExceptionally(e);
-    }
-    finished.complete(null);
+    return throttle.runSteps(step);
   }
 
   /** A checkpoint is held twice while it is joined. One of a larger node displaces state. */
@@ -406,7 +394,7 @@ public final class StateLog implements CheckpointParticipant {
   /** Adds entries that belong to no key in memory. The next step awaits the capacity. */
   void addImportedFlush(RunWriter run) {
     startRuns();
-    delayReplay();
+    throttle.pause(runHeapBytes);
     lastFlushNumber = getRuns().addFlush(run);
     updateStatistics();
   }
@@ -445,10 +433,15 @@ public final class StateLog implements CheckpointParticipant {
 
   /** Like {@link #finishReplay}, but a tail that exceeds the memory waits for its flushes. */
   public CompletableFuture<Void> finishReplayInSteps() {
-    return runSteps(replay.beginRestore()).thenRun(this::beginOwnership);
+    BooleanSupplier step = replay.beginRestore();
+    // A key that is evicted and changed again is flushed again.
+    throttle.setMaxUnstoredBytes(
+        2 * replay.getRestoredBytes() + memory.getLimitBytes() / UNLOGGED_DIVISOR);
+    return runSteps(step).thenRun(this::beginOwnership);
   }
 
   private void beginOwnership() {
+    throttle.setMaxUnstoredBytes(0);
     warmer.startIfUseful();
     store.changes.finishSection().run();
     startRuns();
@@ -468,7 +461,7 @@ public final class StateLog implements CheckpointParticipant {
       // Only a later action may block.
       mayBlock = true;
       context.loop().permitBlocking();
-      delayReplay();
+      throttle.pause(runHeapBytes);
       context.loop().execute(this::handleRunChange);
     }
   }
@@ -485,15 +478,16 @@ public final class StateLog implements CheckpointParticipant {
     return changes;
   }
 
-  private void delayReplay() {
-    capacity = capacity.isDone() ? new CompletableFuture<>() : capacity;
-  }
-
   private void startRuns() {
     if (mayWriteRuns && !areRunsStarted) {
       areRunsStarted = true;
       getRuns().start();
     }
+  }
+
+  /** A flush may be waiting for the space that only a manifest with the last merges can free. */
+  private boolean mayOmitFlush() {
+    return !hasUnloggedState && !areMergesHeld && getRuns().hasStoredRuns();
   }
 
   private boolean isManifestDue() {
@@ -516,6 +510,7 @@ public final class StateLog implements CheckpointParticipant {
         new KeyFlusher(cache, store.getTable(), columns, context.settings().pageBytes());
     RunWriter run = flusher.writeRun();
     long previousBytes = getRuns().getStatistics().flushedBytes();
+    getRuns().limitMemory(memory.getAllowanceBytes());
     lastFlushNumber = getRuns().addFlush(run);
     updateStatistics();
     passFlushBytes =
@@ -537,7 +532,7 @@ public final class StateLog implements CheckpointParticipant {
   private void handleRunChange() {
     updateStatistics();
     if (!getRuns().isBacklogged()) {
-      capacity.complete(null);
+      throttle.resume();
     }
   }
 

@@ -15,9 +15,17 @@ public final class StateMemory {
   /** Jobs within their share may exceed the limit by this fraction of it. */
   private static final int OVERDRAFT_DIVISOR = 4;
 
-  private static final int HEADROOM_DIVISOR = 8;
+  /** Stores evict at least this fraction of the limit below it. */
+  static final int HEADROOM_DIVISOR = 8;
+
+  /** A smaller cache would leave no room for the changes between two flushes. */
+  private static final int MIN_CACHE_DIVISOR = 4;
+
   private static final int MIN_INLINE_DIVISOR = 64;
-  private static final int INLINE_DIVISOR_PER_STORE = 8;
+  private static final int INPUT_RESERVE_DIVISOR = 128;
+
+  /** A checkpoint holds about four copies of its bytes until it is durable. */
+  private static final int ALLOWANCE_DIVISOR = 12;
 
   /** A value of 13% of the heap has filled it. */
   private static final int COPIES_PER_LARGE_VALUE = 8;
@@ -29,6 +37,10 @@ public final class StateMemory {
   private final AtomicLong usedBytes;
   private final AtomicLong uncommittedBytes;
   private final AtomicLong largeValueBytes;
+
+  /** The size above which stores evict. */
+  private final AtomicLong cacheBytes;
+
   private final Map<String, Long> bytesByJob;
   private final String jobName;
 
@@ -37,6 +49,7 @@ public final class StateMemory {
     usedBytes = new AtomicLong();
     uncommittedBytes = new AtomicLong();
     largeValueBytes = new AtomicLong();
+    cacheBytes = new AtomicLong(limitBytes - limitBytes / HEADROOM_DIVISOR);
     evictors = new CopyOnWriteArraySet<>();
     bytesByJob = new ConcurrentSkipListMap<>();
     jobName = "";
@@ -47,6 +60,7 @@ public final class StateMemory {
     usedBytes = shared.usedBytes;
     uncommittedBytes = shared.uncommittedBytes;
     largeValueBytes = shared.largeValueBytes;
+    cacheBytes = shared.cacheBytes;
     evictors = shared.evictors;
     bytesByJob = shared.bytesByJob;
     this.jobName = jobName;
@@ -59,12 +73,42 @@ public final class StateMemory {
 
   /** Returns {@code settings} for a new store. Its inline runs will stay in memory. */
   public RunSettings limitInlineRuns(RunSettings settings) {
-    long divisor = Math.max(MIN_INLINE_DIVISOR, (long) INLINE_DIVISOR_PER_STORE * evictors.size());
-    return settings.withInlineBytes(Math.min(settings.inlineBytes(), limitBytes / divisor));
+    return settings.withInlineBytes(
+        Math.min(settings.inlineBytes(), limitBytes / MIN_INLINE_DIVISOR));
+  }
+
+  /**
+   * Returns one store's bound on its inline runs, its recent pages, its uncommitted changes, and
+   * its growth above the limit. Any bound that a task has by itself must fall as the node gets more
+   * tasks.
+   */
+  long getAllowanceBytes() {
+    return limitBytes / ALLOWANCE_DIVISOR / Math.max(1, evictors.size());
+  }
+
+  /** Returns what each input may still add above the limit, so that none can block another. */
+  public long getInputReserveBytes() {
+    return Math.min(limitBytes / INPUT_RESERVE_DIVISOR, getAllowanceBytes());
   }
 
   public long getLimitBytes() {
     return limitBytes;
+  }
+
+  public long getCacheBytes() {
+    return cacheBytes.get();
+  }
+
+  /** Sets the size above which stores evict, within bounds that follow from the limit. */
+  public void setCacheBytes(long byteCount) {
+    cacheBytes.set(
+        Math.max(
+            limitBytes / MIN_CACHE_DIVISOR,
+            Math.min(byteCount, limitBytes - limitBytes / HEADROOM_DIVISOR)));
+    if (byteCount < limitBytes - limitBytes / HEADROOM_DIVISOR && getExcessBytes() > 0) {
+      // Idle tasks would not notice.
+      evictors.forEach(KeyEvictor::requestEviction);
+    }
   }
 
   public long getUsedBytes() {
@@ -89,7 +133,7 @@ public final class StateMemory {
 
   /** Returns whether more state would soon make tasks evict keys. */
   public boolean isScarce() {
-    return usedBytes.get() > limitBytes - limitBytes / HEADROOM_DIVISOR * 2;
+    return getExcessBytes() > -limitBytes / HEADROOM_DIVISOR;
   }
 
   /** Leaves room for the changes of one checkpoint, and for a flush until it is stored. */
@@ -99,7 +143,7 @@ public final class StateMemory {
 
   /** Returns how far the node is above the size at which it evicts keys; negative below that. */
   long getExcessBytes() {
-    return usedBytes.get() - (limitBytes - limitBytes / HEADROOM_DIVISOR);
+    return usedBytes.get() - cacheBytes.get();
   }
 
   /** State and the copies of each store's largest value may take 7/4 of the limit together. */

@@ -131,6 +131,10 @@ final class StateReplay {
     return operationId != BackgroundCheck.NO_OPERATION && operationId == checkedOperationId;
   }
 
+  long getRestoredBytes() {
+    return restoredBytes;
+  }
+
   /** Returns the size of the tails that were restored since the last call. */
   long takeRestoredBytes() {
     long byteCount = restoredBytes;

@@ -8,8 +8,12 @@ final class UncommittedChanges {
   /** All stores of a node together may have this fraction of the state limit uncommitted. */
   private static final int NODE_LIMIT_DIVISOR = 16;
 
-  /** A store may always have this much, so that no task can block another. */
-  private static final long RESERVED_BYTES = 256 << 10;
+  /**
+   * A store may always have its allowance, within these bounds, so that no task can block another.
+   */
+  private static final long MAX_RESERVED_BYTES = 256 << 10;
+
+  private static final long MIN_RESERVED_BYTES = 16 << 10;
 
   /** Copying a larger section delays safepoints, and with them the node's heartbeats. */
   private static final long MAX_CHANGED_BYTES = 64 << 20;
@@ -54,7 +58,8 @@ final class UncommittedChanges {
   boolean isAtLimit() {
     publishBytes(changedBytes + inFlightBytes);
     return changedBytes > MAX_CHANGED_BYTES
-        || (publishedBytes > RESERVED_BYTES
+        || (publishedBytes > MIN_RESERVED_BYTES
+            && publishedBytes > Math.min(MAX_RESERVED_BYTES, memory.getAllowanceBytes())
             && memory.getUncommittedBytes().get() > memory.getLimitBytes() / NODE_LIMIT_DIVISOR);
   }
 

@@ -11,6 +11,7 @@ import dev.gtflow.runtime.run.LogOpener;
 import dev.gtflow.runtime.run.RunContext;
 import dev.gtflow.runtime.run.RunServices;
 import dev.gtflow.runtime.run.compaction.RunSettings;
+import dev.gtflow.runtime.run.manifest.RunLocation.Logged;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import dev.gtflow.storage.Log;
@@ -33,6 +34,7 @@ public final class SimulatedRuns implements EventLoop {
   private final RunServices services;
   private final ArrayDeque<Runnable> actions = new ArrayDeque<>();
   private long lastEpoch;
+  private boolean areFlushesStalled;
 
   public SimulatedRuns(long seed) {
     simulator = new Simulator(seed);
@@ -48,7 +50,9 @@ public final class SimulatedRuns implements EventLoop {
         new LogOpener() {
           @Override
           public CompletableFuture<Log> openLog(LogId id) {
-            return logs.open(id, epoch, () -> {});
+            return areFlushesStalled && id.equals(Logged.createLogId(id.task(), Logged.FLUSH_LEVEL))
+                ? new CompletableFuture<>()
+                : logs.open(id, epoch, () -> {});
           }
 
           @Override
@@ -74,6 +78,11 @@ public final class SimulatedRuns implements EventLoop {
     KeyedStore store = new KeyedStore(memory, context, HashRange.FULL, context.random().nextLong());
     store.getLog().permitWrites();
     return store;
+  }
+
+  /** Keeps later stores from storing any flush, as full disks would. Their merges continue. */
+  void stallFlushes() {
+    areFlushesStalled = true;
   }
 
   public void runFor(Duration duration) {

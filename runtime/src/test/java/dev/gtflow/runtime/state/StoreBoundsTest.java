@@ -10,6 +10,8 @@ import dev.gtflow.api.state.ValueState;
 import dev.gtflow.protocol.admin.StageState;
 import dev.gtflow.runtime.run.RunStatistics;
 import dev.gtflow.runtime.run.compaction.RunSettings;
+import dev.gtflow.runtime.run.manifest.Manifest;
+import dev.gtflow.runtime.run.manifest.RunLocation.Logged;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -141,6 +143,48 @@ class StoreBoundsTest {
   }
 
   @Test
+  void theFirstStoreOfANodeKeepsFewerInlineRunsOnceItHasManyNeighbors() {
+    SimulatedTask<ValueState<String>> task =
+        new SimulatedTask<>(
+            64 << 20, RunSettings.DEFAULT, store -> store.createValueState("value", Codecs.STRING));
+    for (int index = 0; index < 100; index++) {
+      KeyedStore.createInMemory(task.store.getNodeMemory(), index);
+    }
+    for (int index = 0; index < 500; index++) {
+      task.selectKey("key" + index);
+      task.states.set(KILOBYTE);
+    }
+    task.flush();
+    assertThat(task.sections.get(task.sections.size() - 1).length())
+        .as("the manifest's section")
+        .isLessThan(10_000);
+  }
+
+  @Test
+  void aStalledFlushStartsSweepsWhoseManifestsAreLogged() {
+    SimulatedTask<ValueState<String>> task = createValueTask(64 << 20);
+    for (int keyCount : new int[] {2000, 100}) {
+      setValues(task, keyCount, "old");
+      task.flush();
+      task.runFor(Duration.ofSeconds(60));
+    }
+    assertThat(listLoggedLevels(task)).contains(Logged.FLUSH_LEVEL);
+    task.runs.stallFlushes();
+    task.restore(64 << 20);
+
+    setValues(task, 100, "new");
+    task.runFor(Duration.ofSeconds(30));
+
+    assertThat(task.store.getLog().isSnapshotComplete()).isFalse();
+    assertThat(listLoggedLevels(task)).containsOnly(Logged.BASE_LEVEL);
+    task.restore(64 << 20);
+    for (int index = 0; index < 2000; index++) {
+      task.selectKey("key" + index);
+      assertThat(task.states.get()).startsWith(index < 100 ? "new" : "old");
+    }
+  }
+
+  @Test
   void theMeterDividesHeadsAmongStagesAndCountsMisses() {
     SimulatedTask<List<ValueState<String>>> task =
         new SimulatedTask<>(
@@ -201,5 +245,25 @@ class StoreBoundsTest {
   private static SimulatedTask<ValueState<String>> createValueTask(long limitBytes) {
     return new SimulatedTask<>(
         limitBytes, SMALL_INLINE_RUNS, store -> store.createValueState("value", Codecs.STRING));
+  }
+
+  private static void setValues(
+      SimulatedTask<ValueState<String>> task, int keyCount, String prefix) {
+    for (int index = 0; index < keyCount; index++) {
+      task.selectKey("key" + index);
+      task.states.set(prefix + KILOBYTE);
+    }
+  }
+
+  /** Returns the level of each reference of the last manifest in the checkpoint log. */
+  private static List<Integer> listLoggedLevels(SimulatedTask<?> task) {
+    StateSection.Root root =
+        task.sections.stream()
+            .flatMap(section -> StateSection.decode(section).orElseThrow().root().stream())
+            .reduce((earlier, later) -> later)
+            .orElseThrow();
+    return Manifest.decode(root.manifest()).references().stream()
+        .map(reference -> ((Logged) reference.location()).level())
+        .toList();
   }
 }

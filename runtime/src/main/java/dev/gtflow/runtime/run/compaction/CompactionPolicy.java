@@ -50,22 +50,30 @@ public final class CompactionPolicy {
   /** A flush that takes this long probably waits for disk space, which only sweeps can free. */
   private static final long FLUSH_STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** Sweeps for such a flush may add this many of their runs: half of the disks' usual reserve. */
+  private static final int MAX_STALL_GROWTH_FACTOR = 8;
+
   private final RunSettings settings;
   private final long startNanos;
   private final HashRange range;
   private long sweepHash;
   private long creditBytes;
+  private long inlineBytes;
   private long sweepStartNanos;
   private long sweepEndNanos;
 
   /** When the flush that is being stored began, or {@link Long#MAX_VALUE}. */
   private long storingStartNanos = Long.MAX_VALUE;
 
+  /** By how much sweeps have enlarged the base since that flush began. */
+  private long baseGrowthBytes;
+
   /** Whether the last sweep found much garbage, as the following ones then probably do. */
   private boolean isShrinking;
 
   public CompactionPolicy(RunSettings settings, HashRange range, long sweepHash, long nowNanos) {
     this.settings = settings;
+    inlineBytes = settings.inlineBytes();
     this.range = range;
     this.sweepHash = sweepHash;
     startNanos = nowNanos;
@@ -82,12 +90,21 @@ public final class CompactionPolicy {
     sweepHash = range.containsHash((int) hash) ? hash : sweepHash;
   }
 
+  /** Has no effect on a store whose runs all stay inline. */
+  public void limitInlineBytes(long byteCount) {
+    inlineBytes =
+        settings.inlineBytes() == Long.MAX_VALUE
+            ? inlineBytes
+            : Math.min(settings.inlineBytes(), byteCount);
+  }
+
   public void recordFlush(long byteCount) {
     creditBytes += (long) (SWEEP_BYTES_PER_FLUSHED_BYTE * byteCount);
   }
 
   public void recordStoring(boolean isStoring, long nowNanos) {
     storingStartNanos = isStoring ? nowNanos : Long.MAX_VALUE;
+    baseGrowthBytes = 0;
   }
 
   /** Records a sweep of {@code mergedRange}, before its result replaces {@code inventory}. */
@@ -108,6 +125,7 @@ public final class CompactionPolicy {
               * RunInventory.computeShare(run.getDescriptor().hashes(), mergedRange);
     }
     isShrinking = outputBytes < (1 - GARBAGE_RATIO) * inputBytes;
+    baseGrowthBytes += outputBytes - (long) inputBytes;
   }
 
   /**
@@ -120,7 +138,7 @@ public final class CompactionPolicy {
       return true;
     }
     return RunReference.sumRunBytes(inventory.references())
-        <= settings.inlineBytes() / (inventory.listLogged().isEmpty() ? 1 : 4);
+        <= inlineBytes / (inventory.listLogged().isEmpty() ? 1 : 4);
   }
 
   /** Returns the merge of a store that {@link #fitsInline}, unless that would gain nothing. */
@@ -208,8 +226,14 @@ public final class CompactionPolicy {
     }
     long baseBytes = inventory.estimateBaseBytes();
     long idleNanos = IDLE_SWEEP_NANOS * (sweepBytes / settings.sweepBytes());
-    boolean isIdleSweepDue =
-        nowNanos - sweepEndNanos >= idleNanos || nowNanos - FLUSH_STALL_NANOS >= storingStartNanos;
+    boolean isFlushStalled = nowNanos - FLUSH_STALL_NANOS >= storingStartNanos;
+    // The upper levels are freed only after a whole cycle, so new keys would use up the reserve.
+    if (isFlushStalled
+        && inventory.sumUpperBytes() > 0
+        && baseGrowthBytes < MAX_STALL_GROWTH_FACTOR * settings.sweepBytes()) {
+      return true;
+    }
+    boolean isIdleSweepDue = nowNanos - sweepEndNanos >= idleNanos || isFlushStalled;
     if (inventory.sumUpperBytes() > UPPER_RATIO * baseBytes
         && (isIdleSweepDue || creditBytes >= Math.min(sweepBytes, baseBytes))) {
       return true;

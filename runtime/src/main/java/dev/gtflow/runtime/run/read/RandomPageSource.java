@@ -40,7 +40,7 @@ final class RandomPageSource extends PageSource {
 
   private final RunFetcher fetcher;
   private final PageCache cache;
-  private final long maxRecentBytes;
+  private long maxRecentBytes;
   private final Map<Span, RecentPage> recentPages = new LinkedHashMap<>(16, 0.75f, true);
   private final Set<Span> missingPages = new LinkedHashSet<>();
 
@@ -56,6 +56,10 @@ final class RandomPageSource extends PageSource {
     this.fetcher = fetcher;
     this.cache = cache;
     this.maxRecentBytes = maxRecentBytes;
+  }
+
+  void setMaxRecentBytes(long byteCount) {
+    maxRecentBytes = byteCount;
   }
 
   int getMissingPageCount() {

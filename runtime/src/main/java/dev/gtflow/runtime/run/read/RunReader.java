@@ -20,6 +20,8 @@ public final class RunReader {
   /** Consecutive calls for one key read the same pages of each of its runs. */
   private static final int RECENT_PAGE_COUNT = 256;
 
+  private static final int MIN_RECENT_PAGE_COUNT = 32;
+
   /** What one run says about an entry. */
   private enum Probe {
     UNMENTIONED,
@@ -35,6 +37,7 @@ public final class RunReader {
   private final ReadWaiter waiter;
   private final ExpiryTimes expiryTimes;
   private final int blockBytes;
+  private final long pageBytes;
   private final PageDecoder decoder = new PageDecoder();
   private List<RunReference> references = List.of();
 
@@ -57,6 +60,7 @@ public final class RunReader {
     this.waiter = waiter;
     this.expiryTimes = expiryTimes;
     this.blockBytes = blockBytes;
+    this.pageBytes = pageBytes;
     source = new RandomPageSource(fetcher, cache, (long) RECENT_PAGE_COUNT * pageBytes);
     backgroundReads = new BackgroundReads(fetcher, source, waiter);
   }
@@ -86,6 +90,12 @@ public final class RunReader {
       cache.removeReleasedPages();
       source.removeReleasedPages();
     }
+  }
+
+  public void limitRecentBytes(long byteCount) {
+    source.setMaxRecentBytes(
+        Math.max(
+            MIN_RECENT_PAGE_COUNT * pageBytes, Math.min(byteCount, RECENT_PAGE_COUNT * pageBytes)));
   }
 
   public long getLookupCount() {
