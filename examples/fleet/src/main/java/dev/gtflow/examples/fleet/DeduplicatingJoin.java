@@ -52,7 +52,9 @@ final class DeduplicatingJoin implements Join<Reading> {
   @Override
   public void prefetchFirst(Reading reading) {
     long ageMs = horizon.get(Horizon.NEWEST_MS) - reading.event().timeMs();
-    if (ageMs >= 0 && ageMs <= dedupMs) {
+    if (ageMs < 0) {
+      rememberedEvents.prefetchOldest();
+    } else if (ageMs <= dedupMs) {
       rememberedEvents.contains(reading.computeId());
     }
   }

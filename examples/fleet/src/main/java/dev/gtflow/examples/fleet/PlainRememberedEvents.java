@@ -41,6 +41,11 @@ final class PlainRememberedEvents implements RememberedEvents {
   }
 
   @Override
+  public void prefetchOldest() {
+    expiryQueue.peekFirst();
+  }
+
+  @Override
   public void clear() {
     ids.clear();
     expiryQueue.clear();

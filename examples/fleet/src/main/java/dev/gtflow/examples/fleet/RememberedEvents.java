@@ -11,4 +11,7 @@ interface RememberedEvents {
   void expireBefore(long minTimeMs);
 
   void clear();
+
+  /** Reads what {@link #expireBefore} will read first, if it reads anything. */
+  default void prefetchOldest() {}
 }
