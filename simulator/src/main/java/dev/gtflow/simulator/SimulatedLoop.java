@@ -108,8 +108,15 @@ final class SimulatedLoop implements EventLoop {
     }
     CompletableFuture<Void> wakeUp = new CompletableFuture<>();
     future.whenComplete((result, failure) -> wakeUp.complete(null));
+    // The action may have been charged time. If it resumed before that, its clock would go back,
+    // and what it submits to other loops would overtake what it has submitted already.
+    long blockedNanos = simulator.nowNanos();
     wakeUp.thenRun(
-        () -> simulator.schedule(random.nextLong(MAX_WAKE_UP_NANOS), () -> resume(blocked)));
+        () ->
+            simulator.schedule(
+                Math.max(0, blockedNanos - simulator.nowNanos())
+                    + random.nextLong(MAX_WAKE_UP_NANOS),
+                () -> resume(blocked)));
     process.completeAtExit(wakeUp);
     blocked.suspend();
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.protocol.env.DiskFile;
+import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.DisconnectCause;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
@@ -51,6 +52,28 @@ class SimulatorTest {
       IntStream.range(0, count).forEach(number -> client.send(ADDRESS, new Numbered(number)));
       simulator.runFor(SECOND);
     }
+  }
+
+  @Test
+  void blockedActionKeepsItsChargedTimeAndTheOrderOfWhatItSubmits() {
+    Simulator simulator = new Simulator(1);
+    SimulatedProcess node = simulator.startNode(ADDRESS, simulator.createDisk());
+    EventLoop loop = node.createLoop("blocking");
+    loop.permitBlocking();
+    List<Integer> submitted = new ArrayList<>();
+    CompletableFuture<Void> read = new CompletableFuture<>();
+    simulator.schedule(SECOND.toNanos() / 100, () -> read.complete(null));
+
+    loop.execute(
+        () -> {
+          simulator.chargeTime(SECOND.toNanos() / 2);
+          node.getMainLoop().execute(() -> submitted.add(1));
+          loop.awaitCompletion(read);
+          node.getMainLoop().execute(() -> submitted.add(2));
+        });
+    simulator.runFor(SECOND);
+
+    assertThat(submitted).containsExactly(1, 2);
   }
 
   @Test
