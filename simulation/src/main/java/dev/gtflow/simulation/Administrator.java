@@ -255,7 +255,18 @@ final class Administrator {
     Optional<Integer> count =
         Optional.of(random.nextInt(1, 5))
             .filter(each -> stageCounts.isEmpty() || random.nextBoolean());
-    return admin.repartitionJob(target.getJobName(), count, stageCounts);
+    // Unequal counts may separate a sink from the partitions of its key, which a consumer needs.
+    return admin
+        .repartitionJob(target.getJobName(), count, stageCounts)
+        .exceptionallyCompose(
+            cause ->
+                !stageCounts.isEmpty()
+                        && RequestException.from(cause)
+                            .getMessage()
+                            .contains("is not partitioned by its key")
+                    ? admin.repartitionJob(
+                        target.getJobName(), Optional.of(random.nextInt(1, 5)), Map.of())
+                    : CompletableFuture.failedFuture(cause));
   }
 
   private CompletableFuture<Void> tolerateAbandonment(

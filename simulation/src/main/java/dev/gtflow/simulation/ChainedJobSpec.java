@@ -86,7 +86,7 @@ record ChainedJobSpec(boolean isUpstream, boolean hasRetention) implements JobSp
     return new UpgradeOptions(parameters, Map.of(), false).withDataLoss();
   }
 
-  /** The stages before an ordered upstream sink must keep equal counts. */
+  /** The stages before an ordered upstream sink must have equal counts. */
   @Override
   public Map<String, Integer> drawStageCounts(RandomGenerator random) {
     return isUpstream
