@@ -192,3 +192,7 @@ The limit is a p99 of about 0.4 s. Machines are 82% idle.
 3. **A new controller takes 1.5 to 1.8 s to assign the tasks,** also when the failed processes have exited and refuse connections. That alone is the miss in both rows. Probes could start with the campaign.
 4. **14 ledger tasks were moved one at a time** during the first 95 s, although nothing had failed. The deploy should place them there at once.
 5. Producers and readers are still direct. With four load machines they are few of a node's frames; with hundreds they are not.
+
+## One wave for each interval
+
+The questions: do ledgers that tick with the sources, instead of twice as often, save a node's CPU time; does an interval of 200 ms then meet the p99; what do smaller compilations and a quorum of 220 add; and where does a new controller's first second go?
