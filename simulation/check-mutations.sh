@@ -221,7 +221,7 @@ check_mutation migration_omits_broadcast_rows StateMigration \
 check_mutation load_omits_conversion Conversions \
   'schemaNumber == steps.size()' 'true'
 
-options=(--faults SCOPED_TOKENS,ISOLATION,PARTITION)
+options=(--faults SCOPED_TOKENS)
 check_mutation isolated_node_accepts_tokens TokenService \
   '> MAX_DISCONNECTION_NANOS' '< 0'
 

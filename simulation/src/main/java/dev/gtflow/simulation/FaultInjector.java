@@ -135,7 +135,12 @@ final class FaultInjector {
         simulator.schedule(schedule.drawDuration().toNanos() / 16, () -> trigger.complete(null));
         administrator.startAndAbortChange(trigger);
       }
-      case SCOPED_TOKENS -> workload.rotateTokens(schedule.drawDuration());
+      case SCOPED_TOKENS -> {
+        workload.rotateTokens(Duration.ofSeconds(1));
+        // A minority then misses the revocation.
+        workload.runFor(Duration.ofMillis(500));
+        links.splitNetwork(schedule.drawDuration().multipliedBy(2));
+      }
       case STATE_REWRITE -> administrator.rewriteStates();
       case SLOW_STAGES -> slowDownStages(schedule.drawDuration());
       case AUTO_PARTITIONS -> {

@@ -3,8 +3,8 @@ package dev.gtflow.simulation;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.client.admin.TokenClient;
-import dev.gtflow.protocol.admin.ClusterStatus;
-import dev.gtflow.protocol.admin.GetStatus;
+import dev.gtflow.protocol.admin.TokenMessages.ListTokens;
+import dev.gtflow.protocol.admin.TokenMessages.TokenPage;
 import dev.gtflow.protocol.auth.TokenId;
 import dev.gtflow.protocol.auth.TokenScope;
 import dev.gtflow.protocol.auth.TokenSecret;
@@ -81,9 +81,12 @@ final class TokenRotator {
     simulator.recordFeature(Feature.REVOKED_TOKEN.name());
     for (SimulatedNode node : cluster.getNodes()) {
       Futures.onCompletion(
-          messenger.call(node.getAddress(), new GetStatus(), ClusterStatus.class, REVOCATION_NANOS),
-          (status, failure) -> {
-            if (failure == null) {
+          messenger.call(
+              node.getAddress(), new ListTokens("", 0), TokenPage.class, REVOCATION_NANOS),
+          (page, failure) -> {
+            // No scoped token may list tokens, and even an isolated node would say so.
+            if (failure == null
+                || RequestException.from(failure).getCode().equals(RequestException.FORBIDDEN)) {
               reportViolation(node + " has accepted the revoked token " + id);
             }
           });
