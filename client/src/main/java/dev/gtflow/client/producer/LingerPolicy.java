@@ -96,11 +96,18 @@ final class LingerPolicy {
         && checkpointIntervalNanos <= 2 * ScheduleRules.MAX_NORMAL_INTERVAL_NANOS) {
       return Math.max(1, limitNanos / checkpointIntervalNanos) * checkpointIntervalNanos;
     }
-    // A divisor of the longest checkpoint interval keeps aligned producers in phase with it.
+    // A divisor of a multiple of the checkpoint interval keeps aligned producers in phase with it.
+    long longestNanos =
+        checkpointIntervalNanos > 0
+                && checkpointIntervalNanos < ScheduleRules.MAX_NORMAL_INTERVAL_NANOS
+            ? ScheduleRules.MAX_NORMAL_INTERVAL_NANOS
+                / checkpointIntervalNanos
+                * checkpointIntervalNanos
+            : ScheduleRules.MAX_NORMAL_INTERVAL_NANOS;
     limitNanos =
         limitNanos == MIN_LIMIT_NANOS
             ? limitNanos
-            : ScheduleRules.MAX_NORMAL_INTERVAL_NANOS
+            : longestNanos
                 / Long.highestOneBit(ScheduleRules.MAX_NORMAL_INTERVAL_NANOS / limitNanos);
     double fillNanos = nodeCount * TARGET_BYTES_PER_NODE / bytesPerNano;
     return Math.max(MIN_LINGER_NANOS, Math.min((long) fillNanos, limitNanos));

@@ -30,6 +30,19 @@ class LingerPolicyTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"10000, 250, 250", "10000, 200, 200", "30000, 200, 400", "10000, 1000, 250"})
+  void aLongLingerStaysInPhaseWithTheCheckpointInterval(
+      int senderCount, long intervalMillis, long expectedMillis) {
+    LingerPolicy policy = new LingerPolicy();
+    policy.recordAppend(0, 1);
+    policy.recordAppend(SECONDS.toNanos(1), 12_000);
+    policy.setSenderCount(senderCount);
+    policy.setCheckpointIntervalNanos(MILLISECONDS.toNanos(intervalMillis));
+
+    assertThat(policy.computeLingerNanos(3)).isEqualTo(MILLISECONDS.toNanos(expectedMillis));
+  }
+
+  @ParameterizedTest
   @CsvSource({"3, 350, 50", "300, 350, 350", "1000, 200, 400", "300, 10000, 250", "300, 0, 250"})
   void wideFanOutFollowsTheCheckpointInterval(
       int nodeCount, long intervalMillis, long expectedMillis) {

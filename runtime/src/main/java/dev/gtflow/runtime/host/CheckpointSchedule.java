@@ -6,15 +6,17 @@ import dev.gtflow.protocol.ingest.ScheduleRules;
 import dev.gtflow.runtime.spec.TaskSettings;
 
 /**
- * The checkpoint intervals of one job. Each is the configured interval times a power of two, so the
- * ticks of all tasks and producers coincide. A checkpoint costs two messages per member of its
- * stripe, whatever its size, so unless relays combine them, the intervals grow with the stripe
- * width and with the tasks per machine. See journal/checkpoint-intervals.md.
+ * The checkpoint intervals of one job, which differ by powers of two, so that the ticks of all
+ * tasks and producers coincide. A checkpoint costs two messages per member of its stripe, whatever
+ * its size, so unless relays combine them, the intervals grow with the stripe width and with the
+ * tasks per machine. See journal/checkpoint-intervals.md.
  *
  * @param phaseNanos how long after a multiple of the interval a tick falls. Producers send at round
  *     wall-clock times, and their batches should arrive just before a tick.
+ * @param catchUpNanos see {@link TickSchedule}; only for tasks without a source
  */
-record CheckpointSchedule(long sourceNanos, long downstreamNanos, long phaseNanos) {
+record CheckpointSchedule(
+    long sourceNanos, long downstreamNanos, long phaseNanos, long catchUpNanos) {
   /** With narrow stripes, a longer source interval saves too little to pay for its latency. */
   private static final int MAX_NARROW_STRIPE_WIDTH = 16;
 
@@ -31,9 +33,14 @@ record CheckpointSchedule(long sourceNanos, long downstreamNanos, long phaseNano
     long phaseNanos = (taskCount > ScheduleRules.MAX_NARROW_FAN_OUT ? 2 : 1) * baseNanos / 5;
     if (isRelayed && stripeWidth > MAX_NARROW_STRIPE_WIDTH) {
       // The writes of a tick then do not depend on the stripe's width.
-      // A large job's ticks wait for late batches, so they need no margin; see InputRounds.
-      return new CheckpointSchedule(
-          baseNanos, baseNanos / 2, taskCount > ScheduleRules.MAX_NARROW_FAN_OUT ? 0 : phaseNanos);
+      if (taskCount <= ScheduleRules.MAX_NARROW_FAN_OUT) {
+        return new CheckpointSchedule(baseNanos, baseNanos / 2, phaseNanos, 0);
+      }
+      // Each tick is a wave of packets and syncs on all servers, so all stages share one, and a
+      // shorter interval pays for the wait. See journal/waves.md.
+      long waveNanos = baseNanos * 4 / 5;
+      // A source's ticks wait for late batches, so they need no margin; see InputRounds.
+      return new CheckpointSchedule(waveNanos, waveNanos, 0, waveNanos / 5);
     }
     boolean hasManyShards =
         (long) taskCount * stripeWidth > (long) MAX_UNSCALED_SHARD_COUNT * serverCount;
@@ -50,7 +57,8 @@ record CheckpointSchedule(long sourceNanos, long downstreamNanos, long phaseNano
     return new CheckpointSchedule(
         Math.max(sourceNanos, Math.min(wideNanos, 2 * baseNanos)),
         Math.max(downstreamNanos, wideNanos),
-        phaseNanos);
+        phaseNanos,
+        0);
   }
 
   /**

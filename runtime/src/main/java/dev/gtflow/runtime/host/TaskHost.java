@@ -246,7 +246,8 @@ public final class TaskHost {
                         stripeWidth, services.logService().getCommitLatencyNanos())),
             hasSource && spec.countChainTasks() > ScheduleRules.MAX_NARROW_FAN_OUT
                 ? intervalNanos / 2
-                : 0);
+                : 0,
+            hasSource ? 0 : schedule.catchUpNanos());
     TaskHandle handle = new TaskHandle(spec, services, stateMemory, replayLimiter, ticks, follower);
     handle.start(
         codeLoader,

@@ -12,16 +12,20 @@ import java.util.function.LongSupplier;
  *     stay aligned.
  * @param roundPhaseNanos how long before a tick its round of batches begins, if producers send once
  *     in each interval; otherwise 0
+ * @param catchUpNanos unless 0, a second tick follows each by this time. Input that arrives so
+ *     early is the output of the senders' previous tick, and would otherwise wait for a whole
+ *     interval.
  */
 record TickSchedule(
     long intervalNanos,
     LongSupplier clockOffset,
     LongSupplier intervalLimit,
-    long roundPhaseNanos) {
+    long roundPhaseNanos,
+    long catchUpNanos) {
   private static final int FIRST_TICK_DIVISOR = 8;
 
   TickSchedule(long intervalNanos, LongSupplier clockOffset, LongSupplier intervalLimit) {
-    this(intervalNanos, clockOffset, intervalLimit, 0);
+    this(intervalNanos, clockOffset, intervalLimit, 0, 0);
   }
 
   /** Returns the time on the shared clock, on which rounds start at multiples of the interval. */
@@ -43,8 +47,10 @@ record TickSchedule(
    */
   long getDelayNanos(long nowNanos, long runningNanos) {
     long extendedNanos = getExtendedIntervalNanos();
+    long elapsedNanos = Math.floorMod(nowNanos + clockOffset.getAsLong(), extendedNanos);
+    boolean canCatchUp = extendedNanos == intervalNanos && elapsedNanos < catchUpNanos;
     return Math.min(
-        extendedNanos - Math.floorMod(nowNanos + clockOffset.getAsLong(), extendedNanos),
+        (canCatchUp ? catchUpNanos : extendedNanos) - elapsedNanos,
         Math.max(intervalNanos / FIRST_TICK_DIVISOR, runningNanos));
   }
 

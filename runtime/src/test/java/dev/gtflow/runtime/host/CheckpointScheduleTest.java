@@ -30,7 +30,7 @@ class CheckpointScheduleTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false,500,500", "true,250,125"})
+  @CsvSource({"false,500,500", "true,200,200"})
   void relaysKeepTheIntervalsOfAWideStripeShort(
       boolean isRelayed, long sourceMillis, long downstreamMillis) {
     CheckpointSchedule schedule =

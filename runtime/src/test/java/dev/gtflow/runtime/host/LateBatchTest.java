@@ -41,7 +41,7 @@ class LateBatchTest {
     long phaseNanos = MILLISECONDS.toNanos(100);
     TickSchedule ticks =
         new TickSchedule(
-            MILLISECONDS.toNanos(250), () -> -startNanos - phaseNanos, () -> 0, phaseNanos);
+            MILLISECONDS.toNanos(250), () -> -startNanos - phaseNanos, () -> 0, phaseNanos, 0);
     TaskMailbox mailbox = new TaskMailbox(loop, ticks, Integer.MAX_VALUE, new Metrics());
     List<Long> tickMillis = new ArrayList<>();
     mailbox.open(

@@ -7,6 +7,16 @@ import org.junit.jupiter.api.Test;
 
 class TickScheduleTest {
   @Test
+  void aCatchUpTickFollowsEachTickUnlessTheIntervalIsExtended() {
+    TickSchedule ticks = new TickSchedule(200, () -> 0, () -> 0, 0, 40);
+    assertThat(ticks.getDelayNanos(1010, 1000)).isEqualTo(30);
+    assertThat(ticks.getDelayNanos(1040, 1000)).isEqualTo(160);
+
+    TickSchedule extended = new TickSchedule(200, () -> 0, () -> 400, 0, 40);
+    assertThat(extended.getDelayNanos(810, 1000)).isEqualTo(390);
+  }
+
+  @Test
   void anExtendedIntervalKeepsAlignedTicks() {
     TickSchedule ticks = new TickSchedule(100, () -> 0, () -> 799);
 
