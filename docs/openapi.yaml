@@ -122,6 +122,10 @@ paths:
           in: query
           description: The member loses its keys unless its next request arrives within this time.
           schema: { type: integer, minimum: 2000, maximum: 600000, default: 6000 }
+        - name: maxRecords
+          in: query
+          description: By default, what the member processes in a third of its timeout, and at least 100.
+          schema: { type: integer, minimum: 1 }
       requestBody: &receipt
         description: The receipt of the member's last poll. An empty body joins the group.
         content:

@@ -123,7 +123,7 @@ check_mutation closed_parent_is_final_at_once SinkReadService \
 check_mutation cursor_keeps_finished_partitions ReadPositions \
   'if (!isImplied) {' 'if (true) {'
 check_mutation mixed_partition_has_two_readers KeySelection \
-  'foreign.set(0, hashes.length);' ''
+  'foreign.flip(0, hashes.length);' 'foreign.clear();'
 check_mutation child_omits_bookmarks BookmarkPlugin \
   '.limit(1)' '.limit(0)'
 check_mutation sealed_range_with_records_is_deleted SealedTask \

@@ -1,6 +1,7 @@
 package dev.gtflow.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.client.route.RouteWatcher;
@@ -26,6 +27,8 @@ public final class AsyncGroupReader {
 
   /** While the member waits for slices, or for the commits of other members. */
   private static final long SHORT_HEARTBEAT_NANOS = MILLISECONDS.toNanos(50);
+
+  private static final int MAX_POLL_BYTES = 4 << 20;
 
   /** The state of the records that the caller has got since its last commit. */
   private enum Delivery {
@@ -53,6 +56,11 @@ public final class AsyncGroupReader {
   private long knownEpoch;
   private long leaseEndNanos;
   private long lastUseNanos;
+  private int pollLimit = PollSize.INITIAL_RECORD_COUNT;
+
+  /** The size of the last poll, until the caller's next call shows how long it took. */
+  private int unmeasuredRecordCount;
+
   private boolean isSettled;
   private @Nullable RequestException failure;
 
@@ -86,11 +94,18 @@ public final class AsyncGroupReader {
     return opened;
   }
 
+  /** Like {@link #poll(long, int)}, with a limit that follows the caller's speed. */
+  public CompletableFuture<List<SinkBatch>> poll(long timeoutNanos) {
+    recordUse();
+    return poll(timeoutNanos, pollLimit);
+  }
+
   /**
-   * Returns batches of about {@code maxBytes} or less, or none after {@code timeoutNanos} or at the
-   * end. Call this and {@link #commit} only after the previous call has completed.
+   * Returns up to {@code maxRecordCount} records, or none after {@code timeoutNanos} or at the end.
+   * Call this and {@link #commit} only after the previous call has completed.
    */
-  public CompletableFuture<List<SinkBatch>> poll(long timeoutNanos, int maxBytes) {
+  public CompletableFuture<List<SinkBatch>> poll(long timeoutNanos, int maxRecordCount) {
+    recordUse();
     CompletableFuture<List<SinkBatch>> result = new CompletableFuture<>();
     Cancellable timeout = loop.schedule(timeoutNanos, () -> result.complete(List.of()));
     Futures.onCompletion(
@@ -100,13 +115,13 @@ public final class AsyncGroupReader {
           waiter.complete(null);
           lastUseNanos = loop.nowNanos();
         });
-    continuePoll(result, maxBytes);
+    continuePoll(result, maxRecordCount);
     return result;
   }
 
   /** Stores the position after all returned batches. */
   public CompletableFuture<Void> commit() {
-    lastUseNanos = loop.nowNanos();
+    recordUse();
     commit = new CompletableFuture<>();
     continueCommit();
     return commit;
@@ -140,7 +155,16 @@ public final class AsyncGroupReader {
         });
   }
 
-  private void continuePoll(CompletableFuture<List<SinkBatch>> result, int maxBytes) {
+  private void recordUse() {
+    long elapsedMillis = NANOSECONDS.toMillis(loop.nowNanos() - lastUseNanos);
+    pollLimit =
+        PollSize.computeLimit(
+            pollLimit, unmeasuredRecordCount, elapsedMillis, options.pollDuration().toMillis());
+    unmeasuredRecordCount = 0;
+    lastUseNanos = loop.nowNanos();
+  }
+
+  private void continuePoll(CompletableFuture<List<SinkBatch>> result, int maxRecordCount) {
     if (result.isDone()) {
       return;
     }
@@ -148,13 +172,18 @@ public final class AsyncGroupReader {
     try {
       throwIfFailed();
       readers.compactPositions();
-      for (long byteCount = 0; byteCount < maxBytes && mayReturnRecords(); ) {
-        Optional<SliceReaders.LeasedBatch> next = readers.pollBatch();
+      for (long byteCount = 0;
+          byteCount < MAX_POLL_BYTES
+              && unmeasuredRecordCount < maxRecordCount
+              && mayReturnRecords(); ) {
+        Optional<SliceReaders.LeasedBatch> next =
+            readers.pollBatch(maxRecordCount - unmeasuredRecordCount);
         if (next.isEmpty()) {
           break;
         }
         delivery = Delivery.UNCOMMITTED;
         batches.add(next.get().batch());
+        unmeasuredRecordCount += next.get().batch().recordCount();
         byteCount += next.get().batch().records().length();
       }
     } catch (RequestException e) {
@@ -168,7 +197,7 @@ public final class AsyncGroupReader {
       result.complete(batches);
     } else {
       waiter = new CompletableFuture<>();
-      Futures.onCompletion(waiter, (unused, cause) -> continuePoll(result, maxBytes), loop);
+      Futures.onCompletion(waiter, (unused, cause) -> continuePoll(result, maxRecordCount), loop);
     }
   }
 

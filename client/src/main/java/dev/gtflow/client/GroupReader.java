@@ -13,8 +13,6 @@ import java.util.concurrent.TimeUnit;
  * from one thread at a time.
  */
 public final class GroupReader implements AutoCloseable {
-  private static final int DEFAULT_POLL_BYTES = 4 << 20;
-
   private final LoopBridge bridge;
   private final EventLoop loop;
   private final AsyncGroupReader reader;
@@ -26,23 +24,23 @@ public final class GroupReader implements AutoCloseable {
   }
 
   /**
-   * Returns the batches that have arrived, up to about 4 MiB, or none after {@code timeout} or at
-   * the end. Node failures only delay it. Commit at the latest when it returns none, since other
+   * Returns the batches that have arrived, as many as the caller processes in {@link
+   * GroupOptions#pollDuration} and at most about 4 MiB, or none after {@code timeout} or at the
+   * end. Node failures only delay it. Commit at the latest when it returns none, since other
    * members and later records may be waiting for that.
    *
    * @throws dev.gtflow.protocol.net.RequestException with the code {@code member_superseded} as in
    *     {@link #commit}; with another one if the job was deleted or unread records were
    */
   public List<SinkBatch> poll(Duration timeout) {
-    return poll(timeout, DEFAULT_POLL_BYTES);
+    return bridge.await(loop, () -> reader.poll(TimeUnit.NANOSECONDS.convert(timeout)));
   }
 
-  /**
-   * Like {@link #poll(Duration)}, but the result ends with the batch that reaches {@code maxBytes}.
-   */
-  public List<SinkBatch> poll(Duration timeout, int maxBytes) {
+  /** Like {@link #poll(Duration)}, with a fixed limit of at least one record. */
+  public List<SinkBatch> poll(Duration timeout, int maxRecordCount) {
     return bridge.await(
-        loop, () -> reader.poll(TimeUnit.NANOSECONDS.convert(timeout), Math.max(1, maxBytes)));
+        loop,
+        () -> reader.poll(TimeUnit.NANOSECONDS.convert(timeout), Math.max(1, maxRecordCount)));
   }
 
   /**

@@ -57,19 +57,21 @@ record KeySelection(RangeTable<Boolean> selectedHashes, RangeTable<Integer> star
    * by their offsets, and indivisible ones belong to the reader of the partition's first hash.
    */
   BitSet findForeignRecords(HashRange range, EncodedChunk chunk) {
-    BitSet foreign = new BitSet();
     if (containsRange(range)) {
-      return foreign;
+      return new BitSet();
     }
     int[] hashes = computeHashes(range, chunk);
-    foreign.set(0, hashes.length);
+    long[] selectedWords = new long[(hashes.length + Long.SIZE - 1) / Long.SIZE];
     for (HashRange selected : listSelectedRanges(range)) {
       for (int index = 0; index < hashes.length; index++) {
-        if (selected.containsHash(hashes[index])) {
-          foreign.clear(index);
-        }
+        // Both differences are negative for a selected hash. A branch would be unpredictable.
+        long hash = Integer.toUnsignedLong(hashes[index]);
+        long bit = ((selected.start() - 1 - hash) & (hash - selected.end())) >>> (Long.SIZE - 1);
+        selectedWords[index / Long.SIZE] |= bit << (index % Long.SIZE);
       }
     }
+    BitSet foreign = BitSet.valueOf(selectedWords);
+    foreign.flip(0, hashes.length);
     return foreign;
   }
 

@@ -189,6 +189,14 @@ public record SinkBatch(
         count++) {
       length = cursor.getOffset() + cursor.getLength() - records.offset();
     }
+    return createPrefix(count, length);
+  }
+
+  SinkBatch takeRecords(int count) {
+    return createPrefix(count, RecordCursor.takeRecords(records, count).length());
+  }
+
+  private SinkBatch createPrefix(int count, int length) {
     return new SinkBatch(
         groupId,
         partition,
@@ -226,20 +234,24 @@ public record SinkBatch(
     if (indexes.isEmpty()) {
       return this;
     }
-    WireWriter kept = new WireWriter(records.length());
+    int keptCount = recordCount - indexes.cardinality();
+    WireWriter kept =
+        new WireWriter((int) ((long) records.length() * keptCount / recordCount * 9 / 8) + 16);
     RecordCursor cursor = new RecordCursor(records);
+    int start = records.offset();
     for (int index = 0; cursor.advance(); index++) {
+      int end = cursor.getOffset() + cursor.getLength();
       if (!indexes.get(index)) {
-        kept.writeVarInt(cursor.getLength());
-        kept.writeRaw(cursor.getArray(), cursor.getOffset(), cursor.getLength());
+        kept.writeRaw(records.array(), start, end - start);
       }
+      start = end;
     }
     return new SinkBatch(
         groupId,
         partition,
         firstOffset,
-        recordCount - indexes.cardinality(),
-        kept.toBytes().compact(),
+        keptCount,
+        kept.toBytes(),
         schema,
         history,
         legacyEndOffset,

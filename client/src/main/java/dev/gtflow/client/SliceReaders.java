@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Reads the slices that one member of a group holds. Where a key may pass from one slice to
@@ -39,6 +40,10 @@ public final class SliceReaders {
 
   private final Map<GroupSlice, SlicePosition> parsedPositions = new HashMap<>();
   private List<GroupSlice> slices = List.of();
+
+  /** The rest of the last batch, which has the next turn. */
+  private Optional<LeasedBatch> remainder = Optional.empty();
+
   private boolean isWaitingForSlices;
 
   /**
@@ -67,6 +72,7 @@ public final class SliceReaders {
     slices = newSlices;
     parsedPositions.keySet().retainAll(Set.copyOf(slices));
     Set<Long> leaseIds = slices.stream().map(GroupSlice::leaseId).collect(Collectors.toSet());
+    remainder = remainder.filter(rest -> leaseIds.contains(rest.leaseId));
     for (long leaseId : List.copyOf(readers.keySet())) {
       if (!leaseIds.contains(leaseId)) {
         requireNonNull(readers.remove(leaseId)).close();
@@ -88,7 +94,7 @@ public final class SliceReaders {
 
   /** Returns whether readers that do not follow have returned their last batches. */
   public boolean isAtEnd() {
-    return readers.values().stream().allMatch(AsyncReader::isAtEnd);
+    return remainder.isEmpty() && readers.values().stream().allMatch(AsyncReader::isAtEnd);
   }
 
   /** Returns whether stored records may lie ahead that no reader has fetched yet. */
@@ -99,11 +105,25 @@ public final class SliceReaders {
 
   /** Forgets finished partitions. {@link #listPositionsBefore} then takes only later batches. */
   void compactPositions() {
-    readers.values().forEach(AsyncReader::compactPositions);
+    if (remainder.isEmpty()) {
+      readers.values().forEach(AsyncReader::compactPositions);
+    }
   }
 
   /** Returns a fetched batch of the slice whose turn it is, or throws a reader's failure. */
-  public Optional<LeasedBatch> pollBatch() {
+  public Optional<LeasedBatch> pollBatch(int maxRecordCount) {
+    Optional<LeasedBatch> next = remainder.or(this::pollReaders);
+    remainder = Optional.empty();
+    if (next.isEmpty() || next.get().batch.recordCount() <= maxRecordCount) {
+      return next;
+    }
+    LeasedBatch whole = next.get();
+    SinkBatch prefix = whole.batch.takeRecords(maxRecordCount);
+    remainder = Optional.of(new LeasedBatch(whole.leaseId, whole.batch.removePrefix(prefix)));
+    return Optional.of(new LeasedBatch(whole.leaseId, prefix));
+  }
+
+  private Optional<LeasedBatch> pollReaders() {
     for (long leaseId : List.copyOf(readers.keySet())) {
       AsyncReader reader = requireNonNull(readers.remove(leaseId));
       readers.put(leaseId, reader);
@@ -135,7 +155,7 @@ public final class SliceReaders {
         int readerGenerationId =
             generations.get(Math.min(reader.generationIndex, generations.size() - 1)).groupId();
         List<SinkBatch> own =
-            batches.stream()
+            Stream.concat(batches.stream(), remainder.stream())
                 .filter(each -> each.leaseId == slice.leaseId())
                 .map(LeasedBatch::batch)
                 .toList();
@@ -158,6 +178,7 @@ public final class SliceReaders {
   void discardReaders() {
     stopReaders();
     readers.clear();
+    remainder = Optional.empty();
   }
 
   private AsyncReader openReader(GroupSlice slice) {

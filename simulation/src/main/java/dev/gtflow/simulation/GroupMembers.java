@@ -161,9 +161,7 @@ final class GroupMembers {
       }
       continueWith(
           reader,
-          reader
-              .poll(POLL_NANOS, random.nextBoolean() ? 1 : 1 << 20)
-              .thenApply(transaction::addBatches),
+          reader.poll(POLL_NANOS, 1 << random.nextInt(4, 12)).thenApply(transaction::addBatches),
           hasRecords -> {
             if (hasRecords && random.nextInt(3) == 0) {
               pollBatches(reader);

@@ -5,12 +5,14 @@ import static dev.gtflow.simulation.RangeTestJob.assertCounts;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.client.AsyncGroupReader;
 import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.GroupOptions;
 import dev.gtflow.client.GroupStart;
 import dev.gtflow.client.ReaderGroups;
 import dev.gtflow.client.ReaderOptions;
+import dev.gtflow.client.SinkBatch;
 import dev.gtflow.client.SinkTrimmer;
 import dev.gtflow.client.backup.BackupRepository;
 import dev.gtflow.protocol.admin.ChangeJob;
@@ -21,8 +23,10 @@ import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.route.RouteRequest;
+import dev.gtflow.protocol.wire.Bytes;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -105,6 +109,26 @@ class ReaderGroupTest {
 
     assertCounts(group.records, 1, 1);
     assertErrorCode(slow.reader.commit(), GroupErrors.SUPERSEDED);
+  }
+
+  @Test
+  void pollsOfABacklogFollowTheSpeedOfTheMember() {
+    producer.append(Collections.nCopies(20_000, Bytes.encodeUtf8("k0")));
+    job.await(producer.flush());
+    AsyncGroupReader reader = group.addMember(GroupOptions.FOLLOW).reader;
+    List<Integer> recordCounts = new ArrayList<>();
+
+    for (int recordMillis : List.of(1, 1, 1, 4, 4, 100, 100)) {
+      int recordCount =
+          job.await(reader.poll(SECONDS.toNanos(5))).stream()
+              .mapToInt(SinkBatch::recordCount)
+              .sum();
+      recordCounts.add(recordCount);
+      job.simulator.runFor(Duration.ofMillis((long) recordCount * recordMillis));
+      job.await(reader.commit());
+    }
+
+    assertThat(recordCounts).containsExactly(100, 800, 1_000, 1_000, 250, 250, 100);
   }
 
   @Test

@@ -21,6 +21,9 @@ import java.util.stream.Stream;
 final class TestGroup {
   static final GroupId ID = new GroupId(RangeTestJob.SINK, "group");
 
+  /** Less than a partition has in one round, so that polls end within a batch. */
+  private static final int POLL_RECORD_COUNT = 24;
+
   /** The records that members have committed, in the order of their delivery. */
   final List<String> records = new ArrayList<>();
 
@@ -88,7 +91,7 @@ final class TestGroup {
     }
 
     List<String> pollRecords(Duration timeout) {
-      return job.await(reader.poll(timeout.toNanos(), 1)).stream()
+      return job.await(reader.poll(timeout.toNanos(), POLL_RECORD_COUNT)).stream()
           .flatMap(batch -> batch.decode(Codecs.STRING).stream())
           .toList();
     }

@@ -42,6 +42,10 @@ import picocli.CommandLine.Spec;
 @Command(name = "read", description = "Prints a sink's committed records as JSON lines.")
 public final class ReadCommand implements Callable<Integer> {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
+
+  /** A group member's command may take seconds to start. */
+  private static final Duration COMMAND_DURATION = Duration.ofSeconds(20);
+
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 2;
   private static final int MAX_CHUNK_BYTES = 8 << 20;
   private static final Path STANDARD_OUTPUT = Path.of("/dev/stdout");
@@ -134,11 +138,15 @@ public final class ReadCommand implements Callable<Integer> {
           command.commandLine(),
           "--group cannot be combined with --cursor, --since or --partitions; set its position with \"gtflow group reset\"");
     }
+    GroupOptions options = isFollowing ? GroupOptions.FOLLOW : GroupOptions.TO_END;
     GroupRead.Output output = selectGroupOutput();
     try (GtflowClient client = GtflowClient.connect(config);
         GroupReader reader =
             client.joinGroup(
-                jobName, sinkName, name, isFollowing ? GroupOptions.FOLLOW : GroupOptions.TO_END)) {
+                jobName,
+                sinkName,
+                name,
+                commandLine == null ? options : options.withPollDuration(COMMAND_DURATION))) {
       Runtime.getRuntime().addShutdownHook(new Thread(this::stopAfterBatch));
       new GroupRead(reader, output).deliverRecords(() -> isStopRequested);
     } finally {

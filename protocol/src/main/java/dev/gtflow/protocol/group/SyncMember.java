@@ -45,8 +45,13 @@ public record SyncMember(
    * @param isCommitted false if the member had lost a lease of its commits
    * @param isSettled whether the member holds exactly its share, and every other member has made a
    *     request since it joined
+   * @param gapMillis about the time for which this epoch had not heard from the member before
    */
   public record Response(
-      long taskEpoch, boolean isCommitted, boolean isSettled, List<GroupSlice> slices)
+      long taskEpoch,
+      boolean isCommitted,
+      boolean isSettled,
+      long gapMillis,
+      List<GroupSlice> slices)
       implements TaskResponse {}
 }

@@ -93,6 +93,7 @@ final class GroupCoordinator implements TaskComponent {
             context.getEpoch(),
             isCommitted,
             group.isSettled(request.memberId()),
+            group.getGapMillis(request.memberId()),
             group.getSlices()));
   }
 

@@ -43,6 +43,7 @@ final class ReaderGroup {
     long joinNumber;
     long lastNumber;
     long silentMillis;
+    long gapMillis;
   }
 
   private final GroupId id;
@@ -85,6 +86,11 @@ final class ReaderGroup {
     return slices;
   }
 
+  /** See {@link SyncMember.Response#gapMillis}. */
+  long getGapMillis(long memberId) {
+    return members.containsKey(memberId) ? getContact(memberId).gapMillis : 0;
+  }
+
   /** Applies a request, and returns whether its commits have applied, now or before. */
   boolean syncMember(SyncMember request, long epoch) {
     long memberId = request.memberId();
@@ -98,6 +104,7 @@ final class ReaderGroup {
     }
     Contact contact = getContact(memberId);
     contact.lastNumber = ++requestCount;
+    long silentMillis = contact.silentMillis;
     contact.silentMillis = 0;
     if (member == null) {
       contact.joinNumber = requestCount;
@@ -106,6 +113,7 @@ final class ReaderGroup {
       member =
           new Member(memberId, request.timeoutMillis(), request.sequence(), tryCommit(request));
       members.put(memberId, member);
+      contact.gapMillis = silentMillis;
       if (request.mode() == SyncMember.Mode.LEAVING) {
         removeMember(memberId);
         return member.isCommitted;

@@ -1,7 +1,7 @@
 package dev.gtflow.server.http;
 
+import dev.gtflow.client.GroupReceipt;
 import dev.gtflow.client.GroupStart;
-import dev.gtflow.client.MemberState;
 import dev.gtflow.client.ReaderGroups;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.admin.Retries;
@@ -46,7 +46,7 @@ final class GroupEndpoints {
                 "POST",
                 GROUP_PATH + "/poll",
                 Permission.READ,
-                List.of("waitMillis", "timeoutMillis"),
+                List.of("waitMillis", "timeoutMillis", "maxRecords"),
                 this::pollRecords)
             .withAccess(Access.READ, "sink"),
         new HttpRoute("POST", GROUP_PATH + "/leave", Permission.READ, this::leaveGroup)
@@ -78,13 +78,15 @@ final class GroupEndpoints {
 
   private CompletableFuture<HttpReply> leaveGroup(HttpCall call) {
     GroupPage.Query query = parseQuery(call);
-    if (query.member().sequence() == 0) {
+    if (query.receipt().member().sequence() == 0) {
       throw RecordEndpoints.createBadRequest(
           "the body must be the receipt of the member's last poll");
     }
     return callWithRoutes(
             call,
-            routes -> GroupPage.syncMember(routes, query, query.member(), SyncMember.Mode.LEAVING))
+            routes ->
+                GroupPage.syncMember(
+                    routes, query, query.receipt().member(), SyncMember.Mode.LEAVING))
         .thenApply(
             response ->
                 response.isCommitted()
@@ -119,10 +121,10 @@ final class GroupEndpoints {
   }
 
   private GroupPage.Query parseQuery(HttpCall call) {
-    String receipt = call.body().decodeUtf8().strip();
-    MemberState member;
+    String text = call.body().decodeUtf8().strip();
+    GroupReceipt receipt;
     try {
-      member = receipt.isEmpty() ? MemberState.createNew(random) : MemberState.decode(receipt);
+      receipt = text.isEmpty() ? GroupReceipt.createNew(random) : GroupReceipt.decode(text);
     } catch (IllegalArgumentException e) {
       throw new HttpException(
           400,
@@ -135,10 +137,12 @@ final class GroupEndpoints {
     return new GroupPage.Query(
         call.getPathParameter("job"),
         getGroupId(call),
-        member,
+        receipt,
         (int) Math.min(timeoutMillis, Integer.MAX_VALUE),
         Math.min(
-            RecordEndpoints.findNumber(call, "waitMillis").orElse(0L), SinkPage.MAX_WAIT_MILLIS));
+            RecordEndpoints.findNumber(call, "waitMillis").orElse(0L), SinkPage.MAX_WAIT_MILLIS),
+        RecordEndpoints.findNumber(call, "maxRecords")
+            .map(count -> (int) Math.max(1, Math.min(count, Integer.MAX_VALUE))));
   }
 
   private <T> CompletableFuture<T> callWithRoutes(

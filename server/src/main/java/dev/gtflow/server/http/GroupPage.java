@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.gtflow.client.AsyncReader;
+import dev.gtflow.client.GroupReceipt;
 import dev.gtflow.client.MemberState;
+import dev.gtflow.client.PollSize;
 import dev.gtflow.client.ReaderGroups;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.client.SliceReaders;
@@ -40,7 +42,12 @@ final class GroupPage implements JsonPage {
 
   /** The parameters of a request. */
   record Query(
-      String jobName, GroupId group, MemberState member, int timeoutMillis, long waitMillis) {}
+      String jobName,
+      GroupId group,
+      GroupReceipt receipt,
+      int timeoutMillis,
+      long waitMillis,
+      Optional<Integer> maxRecordCount) {}
 
   private final Query query;
   private final SyncMember.Response assignment;
@@ -50,8 +57,10 @@ final class GroupPage implements JsonPage {
   private final CompletableFuture<Void> lag = new CompletableFuture<>();
   private final CompletableFuture<JsonPage> result;
   private final long startNanos;
+  private final int recordLimit;
   private Cancellable timer = Cancellable.NONE;
   private long byteCount;
+  private int recordCount;
 
   private GroupPage(
       RouteWatcher routes,
@@ -65,6 +74,18 @@ final class GroupPage implements JsonPage {
     ClusterConnection connection = routes.getConnection();
     loop = connection.getLoop();
     startNanos = loop.nowNanos();
+    GroupReceipt last = query.receipt;
+    // A new epoch has not seen how long the last page took.
+    int measuredCount =
+        last.member().knownEpoch() == assignment.taskEpoch() ? last.recordCount() : 0;
+    recordLimit =
+        query.maxRecordCount.orElseGet(
+            () ->
+                PollSize.computeLimit(
+                    last.recordLimit(),
+                    measuredCount,
+                    assignment.gapMillis(),
+                    query.timeoutMillis / 3));
     CompletableFuture<Void> reservation = lag.thenCompose(unused -> reserveMemory.get());
     String sinkName = query.group.sinkName();
     readers =
@@ -88,14 +109,15 @@ final class GroupPage implements JsonPage {
       RouteWatcher routes, Query query, Supplier<CompletableFuture<Void>> reserveMemory) {
     CompletableFuture<JsonPage> result = new CompletableFuture<>();
     CompletableFuture<SyncMember.Response> sync =
-        syncMember(routes, query, query.member, SyncMember.Mode.IDLE);
+        syncMember(routes, query, query.receipt.member(), SyncMember.Mode.IDLE);
     Futures.onCompletion(result, (page, cause) -> sync.cancel(false));
     Futures.onCompletion(
         sync.thenAccept(
             response -> {
               if (!response.isCommitted()) {
                 // The request has joined the group again, but the client will start a new member.
-                MemberState leaving = query.member.createNext(response.taskEpoch(), List.of());
+                MemberState leaving =
+                    query.receipt.member().createNext(response.taskEpoch(), List.of());
                 Futures.reportFailure(syncMember(routes, query, leaving, SyncMember.Mode.LEAVING));
                 throw GroupErrors.createSupersededError(query.group);
               }
@@ -129,12 +151,14 @@ final class GroupPage implements JsonPage {
                     new SliceReaders.LeasedBatch(
                         batches.get(firstIndex + index).leaseId(), rest.get(index)))
             .toList();
-    generator.writeStringField(
-        "receipt",
+    MemberState next =
         query
-            .member
-            .createNext(assignment.taskEpoch(), readers.listPositionsBefore(omitted))
-            .encode());
+            .receipt
+            .member()
+            .createNext(assignment.taskEpoch(), readers.listPositionsBefore(omitted));
+    int renderedCount = recordCount - rest.stream().mapToInt(SinkBatch::recordCount).sum();
+    generator.writeStringField(
+        "receipt", new GroupReceipt(next, recordLimit, renderedCount).encode());
     generator.writeBooleanField("atEnd", rest.isEmpty() && isAtEnd());
   }
 
@@ -149,7 +173,7 @@ final class GroupPage implements JsonPage {
           timer.cancel();
           readers.stopReaders();
         });
-    readers.adoptSlices(assignment.slices(), query.member.memberId());
+    readers.adoptSlices(assignment.slices(), query.receipt.member().memberId());
     scheduleCheck(CHECK_MILLIS);
     collectBatches();
   }
@@ -180,15 +204,16 @@ final class GroupPage implements JsonPage {
   private void collectBatches() {
     try {
       while (!result.isDone()) {
-        Optional<SliceReaders.LeasedBatch> next = readers.pollBatch();
+        Optional<SliceReaders.LeasedBatch> next = readers.pollBatch(recordLimit - recordCount);
         if (next.isPresent()) {
           if (batches.isEmpty()) {
             scheduleCheck(query.waitMillis > 0 && !lag.isDone() ? LINGER_MILLIS : CHECK_MILLIS);
           }
           batches.add(next.get());
+          recordCount += next.get().batch().recordCount();
           byteCount += next.get().batch().records().length();
         }
-        if (byteCount >= TARGET_PAGE_BYTES || isAtEnd()) {
+        if (byteCount >= TARGET_PAGE_BYTES || recordCount >= recordLimit || isAtEnd()) {
           finishPage();
         } else if (next.isEmpty()) {
           return;
