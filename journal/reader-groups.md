@@ -39,3 +39,46 @@ Hashes do not always keep a key in one slice, so `SliceReaders` holds records un
 | Records without hashes in a shared partition | The slice with the partition's first hash gets them, once the others have finished its predecessors. The others skip them once that slice has committed them |
 
 The first design let a member's own slices wait only for each other's deliveries. An HTTP page can be cut short after it was read, which would undo such a delivery, so only commits count.
+
+## Speed
+
+Wall time in seconds of one client process, start-up included, as the range of three alternating runs. The sink is the word count's, with 3 partitions. Three nodes and the client shared three cores of a busy AMD EPYC virtual machine.
+
+| Reader | 400 records, with a cursor | As a group | 3,000,000 records, with a cursor | As a group |
+|---|---|---|---|---|
+| `read >> FILE` | 0.9 to 1.3 | 0.9 to 1.2 | 1.8 to 2.3 | 1.8 to 2.4 |
+| Java, `toJson` | 1.3 to 1.4 | 1.3 to 1.4 | 1.6 to 2.2 | 1.8 to 1.9 |
+| HTTP from Python | 0.2 | 0.2 to 0.4 | 0.9 to 1.0 | 1.1 to 1.2 |
+
+Members in one warm JVM read the large sink in these times, three runs each (one for a single sleeping member):
+
+| Members | 1 | 3 | 6 | 24 |
+|---|---|---|---|---|
+| Each sleeps 5 µs for a record | 15.4 | 5.3 to 5.4 | 2.8 to 2.9 | 1.3 to 1.5 |
+| They only count | 0.3 to 0.6 | 0.4 to 0.6 | 0.7 to 0.8 | 1.9 |
+
+**The worst gap was a slow member.** A poll returned whole blocks. An HTTP member that took 100 µs for a record got 133,654 of them, timed out, and got the same again, so it never committed.
+A fixed small limit would cost a fast member one commit for every few hundred records. `PollSize` starts at 100, grows at most eightfold, and follows the member's speed:
+that member now gets 100, 800, 6,400, 17,066 and then 19,504 records. The growth costs a fast HTTP member four more requests. For HTTP the coordinator measures the time, since two requests may reach nodes with different clocks.
+
+Members that share a partition each fetch and decompress all of it, so 24 members use about ten times the CPU time of one. Selecting records without a branch did not measurably change that (2.0 to 4.4 s before, 2.5 to 2.9 s after).
+
+## Failures on real processes
+
+Four `read --group --follow --exec` processes followed 2,000 records a second, in one run. All 234,400 records arrived in order, and no fault happened to hit an uncommitted one.
+
+| Event | Longest time from sending to the output, in seconds |
+|---|---|
+| None; a member joins, or gets SIGTERM | 0.4 to 0.5 |
+| A member is killed (three times), or paused for 10 s | 6.3 to 6.4 |
+| The coordinator's node is killed; together with a member | 0.5; 6.7 |
+| A repartitioning from 2 to 5; an upgrade | 0.7; 0.6 |
+
+Five members also read 1,200,000 records exactly and in order, of which revision 9acb93c8 had written half, without hashes and in two generations.
+
+## What remains
+
+1. Shares are equal hash ranges, so a hot key or a slow member is not balanced.
+2. A group holds back no retention. `SinkHolds` could do that, as it does for consuming jobs.
+3. The random simulation has no HTTP member and no group on a sink with a retention, and none of 43 runs with a group reached records without hashes in a shared partition. `ReaderGroupTest` and `ReaderGroupInterfacesTest` cover those, with a trim in place of the retention.
+4. Producers that supply keys could send their hashes, so that members can share such a partition.
