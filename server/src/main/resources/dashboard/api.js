@@ -35,7 +35,7 @@ export function findFallbackUrl() {
   return baseUrl === HOME_URL ? undefined : baseUrl;
 }
 
-/** Lists the nodes of the last status that were running, other than the one that reported it. */
+/** Lists the nodes of the last status that may be running, other than the one that reported it. */
 export function listOtherNodes() {
   return knownNodes;
 }
@@ -79,7 +79,7 @@ function adoptReply({ url, status }) {
     knownNodes = status.nodes.filter(
       (node) =>
         node.id !== status.reportingNode &&
-        ["up", "draining"].includes(node.state) &&
+        (["up", "draining"].includes(node.state) || !status.connected) &&
         /^https?:\/\//.test(node.httpUrl),
     );
   }
@@ -103,7 +103,6 @@ export async function fetchStatus() {
       (other) => other.status.connected && adoptReply(other),
       () => {},
     );
-    return reply.status;
   }
   return adoptReply(reply);
 }

@@ -77,7 +77,10 @@ function describeNode(node) {
     .join(" · ");
 }
 
-function describeTolerance({ tolerance }) {
+function describeTolerance({ tolerance, missingServerCount }) {
+  if (missingServerCount > 0) {
+    return "no majority";
+  }
   return tolerance.present > 0
     ? `${formatQuantity(tolerance.present, "more machine")} may fail`
     : "no more machine may fail";
@@ -103,7 +106,8 @@ function renderSummary(status) {
 function createMajorityAlert(status) {
   const servers = status.nodes.filter((node) => node.role === "server");
   const silentIds = servers.filter((node) => !isUp(node)).map((node) => node.id);
-  if (status.missingServerCount === 0) {
+  // A node that has just started knows no server.
+  if (status.missingServerCount === 0 || silentIds.length === 0) {
     return createAlert(
       "error",
       `Node ${status.reportingNode} has no contact with a controller`,
@@ -119,9 +123,10 @@ function createMajorityAlert(status) {
       "stored and tasks cannot move. Producers keep their unacknowledged input.",
     [
       createElement("strong", {}, "What to do: "),
-      `Start or reconnect at least ${status.missingServerCount} of ${formatList(silentIds)}, ` +
-        "with their disks. The jobs then continue by themselves. If those disks are lost for " +
-        "good, restore a backup in a new cluster, or read the sinks with ",
+      `Start or reconnect ${formatList(silentIds)}, with their disks. A majority needs ` +
+        `${status.missingServerCount} of them, and each task's row names the servers that it waits ` +
+        "for. Jobs then continue by themselves. If the disks are lost for good, restore a backup in " +
+        "a new cluster, or read the sinks with ",
       createElement("code", {}, "gtflow salvage"),
       ".",
     ],

@@ -34,7 +34,7 @@ function describeBottleneck({ stage, cause, description, remedy }) {
 
 /** Returns the job's condition as a CSS class, a short label, a title and paragraphs. */
 function createVerdict(job, status) {
-  if (!status.connected || status.missingServerCount > 0) {
+  if (status.missingServerCount > 0) {
     const title = "No progress without a majority of the servers";
     return { state: "stalled", label: "stalled", title, details: [] };
   }
@@ -73,12 +73,16 @@ function renderVerdict(job, verdict) {
     ({ sink, job: name, heldRecordCount }) =>
       `Sink “${sink}” keeps ${heldRecordCount ?? "the"} records that job “${name}” has yet to read.`,
   );
+  const marks = (verdict.state === "waiting" ? job.eventTimeProgress : []).map(
+    ({ stage, producer }) =>
+      `The event time of ${stage} follows its slowest producer, “${producer}”.`,
+  );
   getElement("verdict").className = verdict.state;
   updateChildren(getElement("verdict-title"), verdict.title);
   updateChildren(
     getElement("verdict-details"),
     verdict.details.map((paragraph) => createElement("p", {}, paragraph)),
-    [...job.warnings, ...producers, ...consumers].map((text) => createNote(text)),
+    [...job.warnings, ...marks, ...producers, ...consumers].map((text) => createNote(text)),
   );
 }
 

@@ -118,7 +118,7 @@ class PlotCell {
 
 function createRow(stage) {
   const heading = createElement("th", { scope: "row" });
-  const share = createElement("td", { "data-title": "Share of its tasks' time" });
+  const share = createElement("td", { "data-title": "Thread time" });
   const cells = FIGURES.map((figure) => new PlotCell(figure));
   const element = createElement(
     "tr",

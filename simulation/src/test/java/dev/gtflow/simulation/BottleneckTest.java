@@ -232,6 +232,17 @@ class BottleneckTest {
     assertThat(fetchStatus(nodes.get(1)).missingServerCount()).isOne();
   }
 
+  @Test
+  void historyAddsUpSeveralGroupsOfNodes() {
+    DeployedJob job = deployJob(SHAPE.withMachineCount(33), 33, this::defineFusedStages);
+    sendRepeatedly(job, 30, index -> "k" + index);
+    simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(fetchPoints(job.getCluster().getNodes().get(0)))
+        .last()
+        .satisfies(point -> assertComplete(point, 33));
+  }
+
   private static void assertComplete(StageHistory.Point point, int taskCount) {
     assertThat(point.totals().taskCount()).isEqualTo(point.partitionCount()).isEqualTo(taskCount);
     assertThat(point.totals().recordsPerSecond()).isCloseTo(300, withinPercentage(15));

@@ -38,6 +38,7 @@ import dev.gtflow.runtime.monitor.TaskStatus;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -123,9 +124,7 @@ final class JobSummarizer {
                 .flatMap(status -> status.laggingProducers().stream())),
         readerGroups,
         consumers,
-        plan.chains().stream()
-            .flatMap(chain -> chain.stages().stream().map(stage -> summarizeStage(chain, stage)))
-            .toList(),
+        plan.chains().stream().flatMap(this::summarizeStages).toList(),
         plan.graph().channels().stream().map(this::summarizeChannel).toList(),
         tasks,
         systemTasks);
@@ -159,25 +158,32 @@ final class JobSummarizer {
     };
   }
 
-  private StageSummary summarizeStage(ChainPlan chain, Stage stage) {
-    StageTotals totals = StageTotals.NONE;
-    long busyPpm = 0;
-    for (RangeMap.Entry entry : job.getGroup(chain.groupId()).getLayout().map().entries()) {
-      TaskStatus status = statuses.get(new TaskId(job.id(), chain.groupId(), entry.partition()));
-      for (StageLoad load : status == null ? List.<StageLoad>of() : status.stageLoads()) {
-        if (load.stage().equals(stage.name())) {
-          totals = totals.addTotals(requireNonNull(status).computeTotals(load));
-          busyPpm += (long) load.workPermille() * requireNonNull(status).busyPermille();
+  private Stream<StageSummary> summarizeStages(ChainPlan chain) {
+    TaskGroup group = job.getGroup(chain.groupId());
+    Map<String, StageTotals> totalsByStage = new HashMap<>();
+    Map<String, Integer> busyPermilleSums = new HashMap<>();
+    for (RangeMap.Entry entry : group.getLayout().map().entries()) {
+      TaskStatus status = statuses.get(new TaskId(job.id(), group.id(), entry.partition()));
+      if (status != null) {
+        for (StageLoad load : status.stageLoads()) {
+          totalsByStage.merge(load.stage(), status.computeTotals(load), StageTotals::addTotals);
+          busyPermilleSums.merge(
+              load.stage(), load.workPermille() * status.busyPermille() / 1000, Integer::sum);
         }
       }
     }
-    return new StageSummary(
-        stage.name(),
-        StatusService.formatConstant(stage.kind()),
-        chain.groupId(),
-        job.getGroup(chain.groupId()).partitionCount(),
-        (int) (busyPpm / 1000 / Math.max(1, totals.taskCount())),
-        totals);
+    return chain.stages().stream()
+        .map(
+            stage -> {
+              StageTotals totals = totalsByStage.getOrDefault(stage.name(), StageTotals.NONE);
+              return new StageSummary(
+                  stage.name(),
+                  StatusService.formatConstant(stage.kind()),
+                  group.id(),
+                  group.partitionCount(),
+                  busyPermilleSums.getOrDefault(stage.name(), 0) / Math.max(1, totals.taskCount()),
+                  totals);
+            });
   }
 
   private TaskStatus getStatus(TaskSummary task) {

@@ -193,7 +193,7 @@ class DashboardTest {
     ObjectNode minority = status.deepCopy().put("connected", false).put("missingServerCount", 1);
     minority.withObject("/nodes/2").put("state", "down");
     status = minority;
-    waitForText("#majority", "Start or reconnect at least 1 of a, c");
+    waitForText("#majority", "Start or reconnect a, c, with their disks. A majority needs 1");
   }
 
   private static boolean hasFocus(String text) {
