@@ -68,6 +68,31 @@ paths:
                   records: { type: array, items: {} }
                   cursor: { type: string }
         default: { $ref: "#/components/responses/Error" }
+  /v1/jobs/{job}/sinks/{sink}/latest:
+    get:
+      operationId: readLatestRecords
+      summary: Up to 20 records from the ends of up to five partitions, preferring those that wrote recently. Needs the read token.
+      parameters:
+        - { name: job, in: path, required: true, schema: { type: string } }
+        - { name: sink, in: path, required: true, schema: { type: string } }
+      responses:
+        "200":
+          description: The records, by partition and offset.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  records:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        partition: { type: integer }
+                        offset: { type: integer, format: int64 }
+                        text: { type: string, description: "The record's JSON, cut at 2,000 characters." }
+                        truncated: { type: boolean }
+        default: { $ref: "#/components/responses/Error" }
   /v1/jobs/{job}/sinks/{sink}/groups:
     get:
       operationId: listGroups
@@ -189,6 +214,34 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/ClusterStatus" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/status/history:
+    get:
+      operationId: getHistory
+      summary: Each stage's totals of the last 15 minutes, every 5 s. Needs the read token.
+      responses:
+        "200":
+          description: A point lacks the tasks of failed nodes if `partitionCount` exceeds its `taskCount`.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  stages:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        job: { type: string }
+                        stage: { type: string }
+                        points:
+                          type: array
+                          items:
+                            type: object
+                            properties:
+                              timeMillis: { type: integer, format: int64 }
+                              partitionCount: { type: integer }
+                              totals: { $ref: "#/components/schemas/StageTotals" }
+        default: { $ref: "#/components/responses/Error" }
   /metrics:
     get:
       operationId: getMetrics
@@ -240,6 +293,7 @@ components:
         connected: { type: boolean }
         timeMillis: { type: integer, format: int64 }
         tolerance: { $ref: "#/components/schemas/FaultTolerance" }
+        missingServerCount: { type: integer, description: How many more servers a majority needs. }
         warnings: { type: array, items: { type: string } }
         nodes: { type: array, items: { $ref: "#/components/schemas/NodeSummary" } }
         jobs: { type: array, items: { $ref: "#/components/schemas/JobSummary" } }
@@ -282,12 +336,34 @@ components:
         node: { type: string }
         cause: { type: string }
         taskCount: { type: integer }
+        tasks:
+          type: array
+          description: Those that run stages, with their present node and state.
+          items:
+            type: object
+            properties:
+              job: { type: string }
+              task: { type: string }
+              node: { type: string }
+              state: { type: string }
     JobSummary:
       type: object
       properties:
         name: { type: string }
         state: { type: string }
         stallCause: { type: string, nullable: true }
+        bottleneck:
+          type: object
+          nullable: true
+          properties:
+            stage: { type: string }
+            task: { type: string }
+            node: { type: string }
+            cause: { type: string, enum: [compute, blocked, state, call, commit, collector, marks, network] }
+            taskCount: { type: integer, description: The stage's tasks with this cause. }
+            lagMillis: { type: integer, format: int64 }
+            description: { type: string }
+            remedy: { type: string }
         keyedState:
           type: array
           description: Each stage's state, summed over its tasks. The counts of accesses and reads halve every 10 s.
@@ -349,6 +425,15 @@ components:
         kind: { type: string }
         group: { type: integer }
         partitionCount: { type: integer }
+        busyPermille: { type: integer, description: The mean share of its tasks' time that their threads spend in it. }
+        totals: { $ref: "#/components/schemas/StageTotals" }
+    StageTotals:
+      type: object
+      properties:
+        recordsPerSecond: { type: number }
+        lagMillis: { type: integer, format: int64 }
+        stateBytes: { type: integer, format: int64 }
+        taskCount: { type: integer, description: The tasks that reported. }
     ChannelSummary:
       type: object
       properties:
@@ -381,3 +466,16 @@ components:
         queuedInputBytes: { type: integer, format: int64 }
         retainedOutputBytes: { type: integer, format: int64 }
         lagMillis: { type: integer, format: int64 }
+        recordsPerSecond: { type: number }
+        stateBytes: { type: integer, format: int64 }
+        time:
+          type: object
+          description: The recent permille of compute, blocked, state, call, commit, backpressure, collector and idle.
+          additionalProperties: { type: integer }
+        hotKeys:
+          type: array
+          items:
+            type: object
+            properties:
+              key: { type: string }
+              percent: { type: integer }
