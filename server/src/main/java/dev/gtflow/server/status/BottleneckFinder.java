@@ -133,7 +133,8 @@ final class BottleneckFinder {
         (int) taskCount,
         task.lagMillis(),
         description,
-        hotKey.isPresent()
+        // With mapAsync, the calls of one key overlap too.
+        hotKey.isPresent() && limit.cause() == Cause.COMPUTE
             ? "One key cannot be split over tasks. Use a finer key, aggregate before the shuffle, or make the stage faster"
             : describeRemedy(limit.cause()));
   }
