@@ -133,6 +133,11 @@ check_mutation shared_runs_are_trimmed SharedRunTrimmer \
 check_mutation backup_omits_sealed_logs JobCutter \
   'return job.listTasksWithLogs().stream()' 'return job.listTasks().stream()'
 
+check_mutation forwarded_hash_is_the_senders_first OrderHashes \
+  'return () -> hashActiveKey(invocation);' 'return () -> (int) invocation.hashRange.start();'
+check_mutation forwarded_records_are_rerouted_anywhere SuffixSplitter \
+  'receivers.selectIndex(inspector.computeRoutingHash(record))' 'firstSuccessorIndex'
+
 options=(--jobs CHANNEL_TYPES --faults AUTO_PARTITIONS)
 check_mutation policy_merges_across_initial_boundaries RangePolicy \
   '&& !load.startsAtInitialBoundary(second.entry())' ''

@@ -1,6 +1,7 @@
 package dev.gtflow.simulation;
 
 import dev.gtflow.api.internal.plan.ChainPlan;
+import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.cluster.JobCatalog;
@@ -123,10 +124,8 @@ final class RangeChanger {
   }
 
   private Optional<CompletableFuture<Void>> requestChange(JobInfo job) {
-    List<ChainPlan> chains =
-        JobDefinitions.decodeDefinition(job).plan().chains().stream()
-            .filter(ChainPlan::canChangeRanges)
-            .toList();
+    ExecutionPlan plan = JobDefinitions.decodeDefinition(job).plan();
+    List<ChainPlan> chains = plan.chains().stream().filter(plan::canChangeRanges).toList();
     if (chains.isEmpty()) {
       return Optional.empty();
     }

@@ -83,8 +83,30 @@ class RepartitionTest {
   }
 
   private static Workload startWorkload(Simulator simulator) {
-    Workload workload =
-        new Workload(simulator, ClusterShape.drawShape(simulator.createRandom(), 3));
+    return startWorkload(simulator, ClusterShape.drawShape(simulator.createRandom(), 3));
+  }
+
+  /**
+   * Some stages start with lower counts. One count for all fuses them, which replaces all tasks.
+   */
+  private static Workload startFusingWorkload(Simulator simulator, ClusterShape shape) {
+    return startWorkload(
+        simulator,
+        new ClusterShape(
+            shape.machineCount(),
+            shape.workerCount(),
+            3,
+            /* isFusionEnabled= */ true,
+            shape.failureTimeout(),
+            shape.storage(),
+            shape.tasks(),
+            shape.source(),
+            shape.sink(),
+            shape.topology()));
+  }
+
+  private static Workload startWorkload(Simulator simulator, ClusterShape shape) {
+    Workload workload = new Workload(simulator, shape);
     workload.awaitCommand();
     workload.runFor(Duration.ofSeconds(3));
     return workload;
@@ -152,9 +174,7 @@ class RepartitionTest {
   @Test
   void createsNoLogForAStatelessTaskThatItReplaces() {
     Simulator simulator = new Simulator(7);
-    Workload workload = new Workload(simulator, ClusterShape.createSmallest(3));
-    workload.awaitCommand();
-    workload.runFor(Duration.ofSeconds(3));
+    Workload workload = startFusingWorkload(simulator, ClusterShape.createSmallest(3));
     List<Integer> statelessGroupIds =
         getPlan(workload).chains().stream()
             .filter(chain -> !chain.checkpointed())
@@ -179,7 +199,8 @@ class RepartitionTest {
   @Test
   void rollsBackWhenJobCannotFlush() {
     Simulator simulator = new Simulator(5);
-    Workload workload = startWorkload(simulator);
+    Workload workload =
+        startFusingWorkload(simulator, ClusterShape.drawShape(simulator.createRandom(), 3));
     ExecutionPlan oldPlan = getPlan(workload);
     List<SimulatedNode> servers = workload.getCluster().getServers();
     CompletableFuture<Void> operation = repartitionJob(workload, 5);
@@ -201,7 +222,8 @@ class RepartitionTest {
   @Test
   void reportsItsTrueOutcomeAfterAllDisksWereFull() {
     Simulator simulator = new Simulator(5);
-    Workload workload = startWorkload(simulator);
+    Workload workload =
+        startFusingWorkload(simulator, ClusterShape.drawShape(simulator.createRandom(), 3));
     ExecutionPlan oldPlan = getPlan(workload);
     List<SimulatedNode> servers = workload.getCluster().getServers();
     CompletableFuture<Void> operation = repartitionJob(workload, 5);

@@ -76,14 +76,10 @@ final class JobExecution {
     plan =
         Planner.createPlan(
             graph,
-            new PlanOptions(
+            chosen.withCounts(
                 chosen.defaultPartitionCount(),
                 chosen.stagePartitionCounts(),
-                chosen.fusion(),
-                Math.toIntExact(deploymentId * MAX_GROUP_COUNT),
-                chosen.checksRecords(),
-                chosen.isAutomatic(),
-                chosen.fixedStageNames()));
+                Math.toIntExact(deploymentId * MAX_GROUP_COUNT)));
     for (ChainPlan chain : plan.chains()) {
       tasksByGroup.put(
           chain.groupId(),

@@ -18,6 +18,7 @@ import java.util.Objects;
 public final class EncodedRecords implements RecordInspector {
   private final Channel channel;
   private final boolean carriesOrigin;
+  private final boolean carriesHash;
   private final Codec<Object> codec;
   private final StageCode receiverCode;
   private final Decoder decoder = new Decoder();
@@ -26,6 +27,7 @@ public final class EncodedRecords implements RecordInspector {
   public EncodedRecords(ExecutionPlan plan, int channelId, LoadedJob job) {
     channel = plan.graph().channels().get(channelId);
     carriesOrigin = OrderOrigins.carriesOrigin(plan, channel);
+    carriesHash = OrderOrigins.carriesHash(plan, channel);
     codec = job.getCode(channel.fromStage()).outputCodecs().get(channel.outputIndex());
     receiverCode = job.getCode(channel.toStage());
   }
@@ -37,6 +39,9 @@ public final class EncodedRecords implements RecordInspector {
 
   @Override
   public int computeRoutingHash(Bytes bytes) {
+    if (carriesHash) {
+      return (int) decoder.reset(bytes.array(), bytes.offset(), bytes.length()).readUnsigned();
+    }
     try {
       Object record =
           codec.readRecord(decoder.reset(bytes.array(), bytes.offset(), bytes.length()));

@@ -1,25 +1,17 @@
 package dev.gtflow.runtime.chain;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.gtflow.api.codec.CodecException;
-import dev.gtflow.api.codec.Partitioner;
-import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.internal.graph.ChannelType;
-import dev.gtflow.api.internal.graph.KeyExtractor;
 import dev.gtflow.api.internal.graph.SourceKeyRule;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.api.internal.plan.OrderOrigins;
 import dev.gtflow.protocol.read.RecordAttributes;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 
-/**
- * Stores a routing hash with each record of a sink: that of the active key or, if only stateless
- * stages follow a source, that of the source record's key.
- */
+/** Stores a routing hash with each record of a sink: that of the key by which it is ordered. */
 record HashedSinkOutput(ChainOutput sink, SinkAnnotator annotator, IntSupplier hashGetter)
     implements ChainOutput {
   /** Returns {@code output}, with hashes if the sink's readers need them and the task has keys. */
@@ -34,17 +26,16 @@ record HashedSinkOutput(ChainOutput sink, SinkAnnotator annotator, IntSupplier h
     if (kind == RecordAttributes.Kind.UNKNOWN || kind == RecordAttributes.Kind.UNORDERED) {
       return output;
     }
+    if (isBehindHashedChannel(plan, sink)) {
+      return new HashedSinkOutput(output, annotator, () -> invocation.origin);
+    }
     Stage origin = findOrigin(plan, sink).orElseThrow();
     SourceKeyRule rule = origin.keyRule();
     if (kind == RecordAttributes.Kind.KEY_FIELD) {
       annotator.setKeyField(new RecordAttributes.KeyField(rule.delimiter(), rule.fieldIndex()));
       return output;
     }
-    if (origin.kind() != StageKind.SOURCE) {
-      return new HashedSinkOutput(output, annotator, () -> hashActiveKey(invocation));
-    }
-    KeyExtractor extractor = rule.createKeyExtractor();
-    return new HashedSinkOutput(output, annotator, () -> hashSourceKey(invocation, extractor));
+    return new HashedSinkOutput(output, annotator, OrderHashes.createGetter(origin, invocation));
   }
 
   /** Returns whether the source must set {@link Invocation#sourceRecord}. */
@@ -67,9 +58,10 @@ record HashedSinkOutput(ChainOutput sink, SinkAnnotator annotator, IntSupplier h
     if (!type.ordering().isOrdered()) {
       return RecordAttributes.Kind.UNORDERED;
     }
-    if (origin == null
-        || origin.keyRule().kind() == SourceKeyRule.Kind.PRODUCER_SUPPLIED
-        || origin.keyRule().isParsedByProducers()) {
+    if (isBehindHashedChannel(plan, sink)) {
+      return RecordAttributes.Kind.HASHED;
+    }
+    if (origin == null || !OrderOrigins.hasKnownHashes(origin)) {
       return RecordAttributes.Kind.UNKNOWN;
     }
     List<Stage> path = plan.graph().listOrderPath(plan.graph().getChannelsInto(sink.name()).get(0));
@@ -87,6 +79,12 @@ record HashedSinkOutput(ChainOutput sink, SinkAnnotator annotator, IntSupplier h
         : RecordAttributes.Kind.UNKNOWN;
   }
 
+  /** An ordered sink has one input, since a merge of several has no order. */
+  private static boolean isBehindHashedChannel(ExecutionPlan plan, Stage sink) {
+    return findOrigin(plan, sink).isEmpty()
+        && OrderOrigins.carriesHash(plan, plan.graph().getChannelsInto(sink.name()).get(0));
+  }
+
   private static Optional<Stage> findOrigin(ExecutionPlan plan, Stage sink) {
     return plan.getChainOf(sink.name()).findKeyedOrigin(sink.name());
   }
@@ -100,26 +98,5 @@ record HashedSinkOutput(ChainOutput sink, SinkAnnotator annotator, IntSupplier h
   @Override
   public boolean hasCapacity() {
     return sink.hasCapacity();
-  }
-
-  /** The dead letter of a record without a valid key has no active key. */
-  private static int hashActiveKey(Invocation invocation) {
-    if (!invocation.hasActiveKey()) {
-      return (int) invocation.hashRange.start();
-    }
-    Text key =
-        invocation.encodeKey(invocation.getActiveKey(), requireNonNull(invocation.activeKeyCodec));
-    return Partitioner.computeRoutingHash(key.getArray(), key.getOffset(), key.getLength());
-  }
-
-  /** A record without a valid key can only cause a dead letter. */
-  private static int hashSourceKey(Invocation invocation, KeyExtractor extractor) {
-    Text record = invocation.sourceRecord;
-    try {
-      return extractor.computeRoutingHash(
-          record.getArray(), record.getOffset(), record.getLength());
-    } catch (CodecException e) {
-      return (int) invocation.hashRange.start();
-    }
   }
 }

@@ -37,13 +37,13 @@ final class Invocation {
   /** The codec of the active key. Later stages may represent the same key by another type. */
   @Nullable Codec<Object> activeKeyCodec;
 
-  /** The present input of a source whose keys a sink stores; see {@link HashedSinkOutput}. */
+  /** The present input of a source whose keys are hashed again; see {@link OrderHashes}. */
   Text sourceRecord = Text.of("");
 
   long processedRecordCount;
 
-  /** The origin of the present input record, if its channel carries one. */
-  int originPartition;
+  /** The hash or partition of the present input record's origin, if its channel carries one. */
+  int origin;
 
   /** The time at which the present slice of records or callbacks began. */
   long sliceTimeMillis;

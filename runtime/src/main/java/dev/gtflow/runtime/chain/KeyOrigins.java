@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Completes {@link KeySenders} in a sender that has records of several origins. */
 final class KeyOrigins {
+  /** The {@code originCount} of origins that are routing hashes. */
+  static final int HASHES = -1;
+
   private final InternalColumns columns;
   private final int originCount;
   private final boolean isCheckpointed;
@@ -30,7 +33,7 @@ final class KeyOrigins {
 
   /** Returns false if {@code key} has come from another origin. No key may be active. */
   boolean tryAcceptKey(byte[] key, int origin) {
-    long current = ((long) originCount << Integer.SIZE) | origin;
+    long current = ((long) originCount << Integer.SIZE) | Integer.toUnsignedLong(origin);
     Long previous = findOrigin(key);
     if (previous != null && previous >> Integer.SIZE == originCount) {
       return previous == current;

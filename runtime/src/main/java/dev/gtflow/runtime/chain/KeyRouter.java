@@ -16,6 +16,7 @@ import dev.gtflow.protocol.range.RangeLookup;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,11 @@ final class KeyRouter implements ToIntFunction<Object> {
   private final Codec<Object> keyCodec;
   private final Function<Object, Object> keySelector;
   private final Receivers receivers;
-  private final RangeLookup origins;
+
+  /** Gives the origin that a key with a hash must have. */
+  private final IntUnaryOperator origins;
+
+  private final IntUnaryOperator originIndexes;
   private final int senderIndex;
   private final Invocation invocation;
   private final Encoder keyEncoder = new Encoder();
@@ -65,7 +70,12 @@ final class KeyRouter implements ToIntFunction<Object> {
     keySelector = code.keySelectors().get(channel.inputIndex());
     this.receivers = receivers;
     Stage origin = plan.graph().listOrderPath(channel).get(0);
-    origins = new RangeLookup(environment.getRangeMap(plan.getChainOf(origin.name())));
+    IntUnaryOperator indexes =
+        new RangeLookup(environment.getRangeMap(plan.getChainOf(origin.name())))::selectIndex;
+    // Two hashes of one origin's range may have passed different tasks on their way here.
+    boolean hasHashes = OrderOrigins.isForwardedBefore(plan, channel);
+    origins = hasHashes ? IntUnaryOperator.identity() : indexes;
+    originIndexes = hasHashes ? indexes : IntUnaryOperator.identity();
     originCount =
         OrderOrigins.isCheckedBySender(plan, channel)
             ? OrderOrigins.countOrigins(plan, channel)
@@ -75,7 +85,7 @@ final class KeyRouter implements ToIntFunction<Object> {
             ? new KeyOrigins(
                 invocation.store,
                 plan.graph().getStableChannelName(outbound.id()),
-                originCount,
+                hasHashes ? KeyOrigins.HASHES : originCount,
                 plan.getChain(outbound.fromGroupId()).checkpointed())
             : null;
     hasOtherOriginForm =
@@ -98,7 +108,8 @@ final class KeyRouter implements ToIntFunction<Object> {
     // Only a receiver that does not own the key notices the fault.
     return routeInvalidRecord(
         record,
-        Invocation.createForeignKeyException(keySelector.apply(record), originGetter.getAsInt()),
+        Invocation.createForeignKeyException(
+            keySelector.apply(record), originIndexes.applyAsInt(originGetter.getAsInt())),
         (index + 1) % receivers.getCount(),
         receivers.getCount() > 1);
   }
@@ -121,7 +132,7 @@ final class KeyRouter implements ToIntFunction<Object> {
 
   private int computeOrigin(Object record, int hash) {
     if (!hasOtherOriginForm) {
-      return origins.selectIndex(hash);
+      return origins.applyAsInt(hash);
     }
     Codec<Object> bareCodec = Codecs.normalize(keyCodec);
     keyEncoder.reset();
@@ -130,7 +141,7 @@ final class KeyRouter implements ToIntFunction<Object> {
     } else {
       bareCodec.writeRecord(keyEncoder, keySelector.apply(record));
     }
-    return origins.selectIndex(
+    return origins.applyAsInt(
         Partitioner.computeRoutingHash(keyEncoder.getArray(), 0, keyEncoder.getLength()));
   }
 

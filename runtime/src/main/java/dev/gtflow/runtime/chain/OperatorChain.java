@@ -43,7 +43,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
-import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
@@ -510,17 +509,9 @@ public final class OperatorChain {
           output = new BroadcastOutput(output, getReceivers(outbound));
         }
         consumers.add(
-            new RecordWriter(
-                job.getCode(stageName).outputCodecs().get(outputIndex),
-                output,
-                createRouter(outbound),
-                OrderOrigins.carriesOrigin(plan, outbound.channel())
-                    ? createOriginGetter(outbound.channel())
-                    : null,
-                // A receiver without a key checks a later stage's, so it must know the exceptions.
-                outbound.routing() == Routing.FORWARD && outbound.channel().type().isComplete()
-                    ? invocation::isKeyObsolete
-                    : null));
+            new ChannelWriters(plan, job, environment, rangeIndex, invocation)
+                .createWriter(
+                    outbound, getCodec(outbound.channel()), output, getReceivers(outbound)));
         dependencies.getReachableOutputs(stageName).add(output);
       }
     }
@@ -550,30 +541,6 @@ public final class OperatorChain {
         ? sinks.createWriter(channel.toStage(), partition)
         : Objects.requireNonNull(runnersByStage.get(channel.toStage()))
             .createInput(channel.inputIndex(), keySendersByChannel.get(channel));
-  }
-
-  private ToIntFunction<Object> createRouter(ChannelPlan outbound) {
-    Receivers receivers = getReceivers(outbound);
-    return switch (outbound.routing()) {
-      case HASH ->
-          new KeyRouter(
-              plan,
-              job,
-              environment,
-              outbound,
-              receivers,
-              rangeIndex,
-              createOriginGetter(outbound.channel()),
-              invocation);
-      case FORWARD -> record -> rangeIndex % receivers.getCount();
-      case ANY, BROADCAST -> record -> ChainOutput.ANY_PARTITION;
-    };
-  }
-
-  private IntSupplier createOriginGetter(Channel channel) {
-    return OrderOrigins.isMergedBefore(plan, channel)
-        ? () -> invocation.originPartition
-        : () -> rangeIndex;
   }
 
   private Receivers getReceivers(ChannelPlan outbound) {

@@ -20,7 +20,7 @@ record OriginCodec(Codec<Object> codec, Invocation invocation) implements Codec<
 
   @Override
   public Object read(Decoder decoder) {
-    invocation.originPartition = (int) decoder.readUnsigned();
+    invocation.origin = (int) decoder.readUnsigned();
     return codec.readRecord(decoder);
   }
 }

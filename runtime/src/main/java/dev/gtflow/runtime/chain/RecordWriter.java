@@ -22,7 +22,7 @@ final class RecordWriter implements CheckedEmitter {
   private final ChainOutput output;
   private final ToIntFunction<Object> router;
 
-  /** Null unless the output carries the origin of each record. */
+  /** Null unless the output carries the origin of each record. It runs before the router. */
   private final @Nullable IntSupplier originGetter;
 
   /** Null unless the output tells which events have an obsolete key. */
@@ -63,7 +63,7 @@ final class RecordWriter implements CheckedEmitter {
   private int encodeAndRoute(Object record) {
     encoder.reset();
     if (originGetter != null) {
-      encoder.writeUnsigned(originGetter.getAsInt());
+      encoder.writeUnsigned(Integer.toUnsignedLong(originGetter.getAsInt()));
     }
     if (isRegrouped != null && isRegrouped.getAsBoolean()) {
       MarkCodec.writeRegroupedPrefix(encoder);

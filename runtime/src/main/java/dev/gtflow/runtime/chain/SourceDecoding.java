@@ -9,7 +9,7 @@ import java.util.List;
 
 /** How a source's input is decoded, and what gets the result. */
 record SourceDecoding(Codec<Object> codec, Emitter<Object> target) {
-  /** Defers the decoding if dead letters or a sink's hashes need the encoded record. */
+  /** Defers the decoding if dead letters or routing hashes need the encoded record. */
   static SourceDecoding create(
       ExecutionPlan plan,
       Stage source,
@@ -23,6 +23,7 @@ record SourceDecoding(Codec<Object> codec, Emitter<Object> target) {
             : new SourceDecoding(
                 DeadLetterGuard.UNDECODED, guard.wrapSource(codec, outputs.get(0)));
     return HashedSinkOutput.needsSourceRecords(plan, source)
+            || OrderHashes.needsSourceRecords(plan, source)
         ? decoding.trackRecords(invocation)
         : decoding;
   }

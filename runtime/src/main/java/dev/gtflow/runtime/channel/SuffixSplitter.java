@@ -68,8 +68,7 @@ final class SuffixSplitter {
       case HASH -> new int[] {selectByHash(inspector.computeRoutingHash(record))};
       case ANY -> new int[] {firstSuccessorIndex + chunkCount % successorCount};
       case BROADCAST -> broadcastIndexes;
-      case FORWARD ->
-          throw new IllegalStateException("a receiver of a forwarding channel was split or merged");
+      case FORWARD -> new int[] {receivers.selectIndex(inspector.computeRoutingHash(record))};
     };
   }
 

@@ -299,6 +299,10 @@ public final class StateImport {
   private BacklogImport.RecordFilter createRecordFilter(int channelId, HashRange oldRange) {
     JobGraph graph = spec.plan().graph();
     List<Integer> importers = newRanges.listOverlaps(oldRange);
+    if (OrderOrigins.carriesHash(spec.plan(), graph.channels().get(channelId))) {
+      ToIntFunction<Bytes> hasher = operators.createRoutingHasher(channelId);
+      return (sequence, record) -> ownRange.containsHash(hasher.applyAsInt(record));
+    }
     if (Routing.of(graph, graph.channels().get(channelId)) == Routing.HASH) {
       ToIntFunction<Bytes> hasher = operators.createRoutingHasher(channelId);
       return (sequence, record) -> {

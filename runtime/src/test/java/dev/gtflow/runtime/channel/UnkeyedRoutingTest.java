@@ -9,8 +9,11 @@ import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.range.RangeLayout;
 import dev.gtflow.protocol.range.RangeMap;
+import dev.gtflow.protocol.range.RangeStep;
 import dev.gtflow.protocol.route.JobRoutes.Owner;
+import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -97,14 +100,41 @@ class UnkeyedRoutingTest implements ChannelContext {
     assertThat(retainedBytes).isBetween(4L << 20, 9L << 20);
   }
 
+  @Test
+  void snapshotKeepsTheMapByWhichItsRecordsWereRouted() {
+    RangeMap split =
+        RangeLayout.createEqual(3)
+            .applyStep(
+                RangeStep.Begin.createSplit(RangeMap.createEqual(3).getEntry(0), 1), partition -> 1)
+            .applyStep(new RangeStep.Switch(0), partition -> 1)
+            .map();
+    OutboundChannel sender = createChannel(budget, /* isExactlyOnce= */ true, split);
+    sender.write(0, new byte[RECORD_BYTES], 0, RECORD_BYTES);
+    sender.writeSection().onDurable().run();
+
+    sender.beginSnapshot();
+    OutboundChannel restored = createChannel(budget, /* isExactlyOnce= */ true, split);
+    WireWriter section = new WireWriter();
+    sender.writeSection().parts().forEach(section::writeRaw);
+    restored.restoreSection(section.toBytes());
+    restored.finishRestore();
+
+    assertThat(restored.getReceiverMap()).isEqualTo(split);
+    assertThat(restored.getRetainedBytes()).isEqualTo(sender.getRetainedBytes());
+  }
+
   private OutboundChannel createChannel(MemoryBudget memory, boolean isExactlyOnce) {
+    return createChannel(memory, isExactlyOnce, RangeMap.createEqual(3));
+  }
+
+  private OutboundChannel createChannel(MemoryBudget memory, boolean isExactlyOnce, RangeMap map) {
     return new OutboundChannel(
         new ChannelDescriptor(0, "channel", 0, 1, 1, 3, Routing.ANY, false, isExactlyOnce, 1 << 20),
         this,
         LOCAL,
         new ChannelMetrics(new Metrics(), "job", "channel"),
         new BufferLimit(memory, 1L << 30),
-        RangeMap.createEqual(3));
+        map);
   }
 
   /** Returns the local receiver's share of the last of several checkpoint intervals. */

@@ -83,8 +83,9 @@ final class AutoPartitioner {
     boolean mayAct = obstacles.isEmpty() && runningChangeCount == 0 && !job.isChangingRanges();
     for (ChainPlan chain : plan.listAutomaticChains()) {
       String prefix = chain.getStageNames().get(0) + ": ";
-      if (!chain.canChangeRanges()) {
-        obstacles.add(prefix + "it exchanges ordered records without a key, so its count is fixed");
+      if (!plan.canChangeRanges(chain)) {
+        obstacles.add(
+            prefix + "it forwards ordered records without their hashes, so its count is fixed");
         continue;
       }
       Optional<GroupLoad> load = findGroupLoad(job, plan, chain, cluster, controller, statuses);

@@ -67,11 +67,11 @@ final class RangeRequest {
     if (job.version() != request.job().version() || !AdminContext.isSettled(job)) {
       throw AdminContext.createConcurrentChangeError(job);
     }
-    if (!chain.canChangeRanges()) {
+    if (!plan.canChangeRanges(chain)) {
       throw createRefusal(
           "stages "
               + chain.getStageNames()
-              + " exchange ordered records without a key, so only a repartitioning can change them");
+              + " forward ordered records without their hashes, so only a repartitioning can change them");
     }
     if (request.step().childRanges().contains(HashRange.FULL)
         && OrderOrigins.needsSecondTask(plan, chain)) {

@@ -222,7 +222,7 @@ final class ReconfigurationSteps {
             .orElse(MigrationRules.NONE);
     ChainPlan chain = plan.getChain(group.id());
     return definition.plan().listAutomaticChains().stream()
-        .filter(old -> plan.isAutomatic(chain) && chain.canChangeRanges())
+        .filter(old -> plan.isAutomatic(chain) && plan.canChangeRanges(chain))
         .filter(old -> old.partitionCount() == chain.partitionCount())
         .filter(
             old ->

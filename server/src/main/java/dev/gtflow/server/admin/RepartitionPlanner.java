@@ -61,14 +61,11 @@ final class RepartitionPlanner {
       oldOptions.stagePartitionCounts().forEach(stageCounts::putIfAbsent);
     }
 
-    return new PlanOptions(
+    return oldOptions
+        .withCounts(
             request.partitionCount().orElse(oldOptions.defaultPartitionCount()),
             stageCounts,
-            oldOptions.fusion(),
-            definition.computeNextGroupId(),
-            oldOptions.checksRecords(),
-            /* isAutomatic= */ false,
-            List.of())
+            definition.computeNextGroupId())
         .withAutomatic(oldOptions.isAutomatic() && request.partitionCount().isEmpty(), fixedNames);
   }
 

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 
 /**
  * Records a change of partition counts and awaits its outcome. {@link Repartitioner} splits and
- * merges the ranges, or, if stages are fused differently or exchange forwarded records, {@link
+ * merges the ranges, or, if stages are fused differently or forward records without hashes, {@link
  * ReconfigurationDriver} migrates the job.
  */
 final class RepartitionRequest {
@@ -76,15 +76,18 @@ final class RepartitionRequest {
           .thenApply(RepartitionRequest::requireSuccess);
     }
 
+    // New tasks can forward hashes, so the job of an earlier release pauses only this once.
+    ExecutionPlan migrated =
+        new ExecutionPlan(
+            plan.get().graph(), plan.get().options().withForwardedHashes(), plan.get().chains());
     TaskLimit.checkDefinitionSize(
-        plan.get(),
+        migrated,
         Stream.concat(definition.retiredPlans().stream(), Stream.of(definition.plan())).toList(),
         definition.parameters(),
         JobCatalog.JOB_CONFLICT);
 
     return new ReconfigurationSteps(context)
-        .beginChange(
-            job, request.operationId(), plan.get(), Optional.empty(), /* mustDrain= */ true)
+        .beginChange(job, request.operationId(), migrated, Optional.empty(), /* mustDrain= */ true)
         .thenApply(RepartitionRequest::requireSuccess);
   }
 

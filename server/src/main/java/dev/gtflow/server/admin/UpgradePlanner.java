@@ -60,17 +60,15 @@ final class UpgradePlanner {
     addInsertedStages(oldPlan, graph, stageCounts);
     return Planner.createSuccessorPlan(
         graph,
-        new PlanOptions(
-            options.defaultPartitionCount(),
-            stageCounts,
-            options.fusion(),
-            definition.computeNextGroupId(),
-            options.checksRecords(),
-            options.isAutomatic(),
-            options.fixedStageNames().stream()
-                .map(rules::mapStageName)
-                .filter(stageCounts::containsKey)
-                .toList()),
+        options
+            .withCounts(
+                options.defaultPartitionCount(), stageCounts, definition.computeNextGroupId())
+            .withAutomatic(
+                options.isAutomatic(),
+                options.fixedStageNames().stream()
+                    .map(rules::mapStageName)
+                    .filter(stageCounts::containsKey)
+                    .toList()),
         oldPlan,
         rules::mapStageName);
   }

@@ -393,7 +393,8 @@ class EarlierReleaseJobTest {
             deployed.computeNextGroupId(),
             /* checksRecords= */ false,
             /* isAutomatic= */ false,
-            List.of());
+            List.of(),
+            /* forwardsHashes= */ false);
     JobDefinition definition =
         new JobDefinition(
             deployed.formatVersion(),

@@ -5,7 +5,6 @@ import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Stages that run together, one task for each partition. All keyed stages of a chain share one key.
@@ -24,15 +23,6 @@ public record ChainPlan(
     boolean checkpointed) {
   public List<String> getStageNames() {
     return stages.stream().map(Stage::name).toList();
-  }
-
-  /**
-   * Returns whether single tasks can be split or merged. A forwarded record has no key by which it
-   * could follow that, and keep its order.
-   */
-  public boolean canChangeRanges() {
-    return Stream.concat(inboundChannels.stream(), outboundChannels.stream())
-        .noneMatch(channel -> channel.routing() == Routing.FORWARD);
   }
 
   public List<Stage> getSources() {

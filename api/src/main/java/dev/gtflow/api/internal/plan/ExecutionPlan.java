@@ -66,6 +66,18 @@ public record ExecutionPlan(JobGraph graph, PlanOptions options, List<ChainPlan>
     return counts;
   }
 
+  /**
+   * Returns whether single tasks of {@code chain} can be split or merged. A forwarded record needs
+   * its hash to follow that, and keep its order.
+   */
+  public boolean canChangeRanges(ChainPlan chain) {
+    return Stream.concat(chain.inboundChannels().stream(), chain.outboundChannels().stream())
+        .allMatch(
+            channel ->
+                channel.routing() != Routing.FORWARD
+                    || OrderOrigins.carriesHash(this, channel.channel()));
+  }
+
   public int countTasks() {
     return chains.stream().mapToInt(ChainPlan::partitionCount).sum();
   }

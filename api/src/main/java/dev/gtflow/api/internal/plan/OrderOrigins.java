@@ -3,26 +3,61 @@ package dev.gtflow.api.internal.plan;
 import dev.gtflow.api.graph.JobRejectedException;
 import dev.gtflow.api.internal.graph.Channel;
 import dev.gtflow.api.internal.graph.JobGraph;
+import dev.gtflow.api.internal.graph.SourceKeyRule;
 import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.api.internal.graph.StageKind;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * An ordered record's origin is its partition in the last keyed stage. A later stage with the same
- * key checks that the record's key selects that partition, since the key is otherwise out of order.
- * The origin equals the partition of the record's task, until a stateless stage merges partitions.
+ * An ordered record's origin is its key's routing hash in the last keyed stage. It routes the
+ * record through unfused stages without a key. A later stage with the same key checks that the
+ * record's key has that hash, since the key is otherwise out of order.
+ *
+ * <p>Where the hash is unknown, and in the jobs of earlier releases, the origin is the partition in
+ * that stage. It equals the partition of the record's task, until a stateless stage merges
+ * partitions, so those tasks cannot split.
  */
 public final class OrderOrigins {
   private OrderOrigins() {}
 
   /** Returns whether each encoded record of {@code channel} starts with its origin. */
   public static boolean carriesOrigin(ExecutionPlan plan, Channel channel) {
-    JobGraph graph = plan.graph();
-    return plan.options().checksRecords()
-        && Routing.of(graph, channel) == Routing.FORWARD
-        && plan.findSink(channel.toStage()).isEmpty()
-        && (isMergedBefore(plan, channel)
-            || plan.getChainOf(channel.toStage()).partitionCount() < countOrigins(plan, channel));
+    return carriesHash(plan, channel)
+        || (plan.options().checksRecords()
+            && Routing.of(plan.graph(), channel) == Routing.FORWARD
+            && plan.findSink(channel.toStage()).isEmpty()
+            && (isMergedBefore(plan, channel)
+                || plan.getChainOf(channel.toStage()).partitionCount()
+                    < countOrigins(plan, channel)));
+  }
+
+  /** Returns whether that origin is a hash. */
+  public static boolean carriesHash(ExecutionPlan plan, Channel channel) {
+    return Routing.of(plan.graph(), channel) == Routing.FORWARD && hasHashedOrigin(plan, channel);
+  }
+
+  /** Returns whether the sender of {@code channel} has its records' hashes from an earlier task. */
+  public static boolean isForwardedBefore(ExecutionPlan plan, Channel channel) {
+    return hasHashedOrigin(plan, channel)
+        && !plan.getChainOf(channel.fromStage())
+            .stages()
+            .contains(plan.graph().listOrderPath(channel).get(0));
+  }
+
+  /**
+   * Returns whether a task of the keyed stage or source {@code origin} can hash each record's key.
+   */
+  public static boolean hasKnownHashes(Stage origin) {
+    return origin.kind() != StageKind.SOURCE
+        || (origin.keyRule().kind() != SourceKeyRule.Kind.PRODUCER_SUPPLIED
+            && !origin.keyRule().isParsedByProducers());
+  }
+
+  private static boolean hasHashedOrigin(ExecutionPlan plan, Channel channel) {
+    return plan.options().forwardsHashes()
+        && channel.type().ordering().isOrdered()
+        && hasKnownHashes(plan.graph().listOrderPath(channel).get(0));
   }
 
   /** Returns whether the sender of an unfused channel checks the origin of each key. */
@@ -60,8 +95,11 @@ public final class OrderOrigins {
                     && isCheckedBySender(plan, channel));
   }
 
-  /** Returns whether one sender of an ordered channel has records of several origins. */
+  /** Returns whether one sender of an ordered channel may have records of several origins. */
   public static boolean isMergedBefore(ExecutionPlan plan, Channel channel) {
+    if (hasHashedOrigin(plan, channel)) {
+      return isForwardedBefore(plan, channel);
+    }
     int originCount = countOrigins(plan, channel);
     return plan.graph().listOrderPath(channel).stream()
         .anyMatch(stage -> plan.getChainOf(stage.name()).partitionCount() < originCount);

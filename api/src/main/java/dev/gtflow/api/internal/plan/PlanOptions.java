@@ -19,6 +19,8 @@ import java.util.TreeMap;
  * @param isAutomatic whether the runtime splits and merges ranges by load. The counts are then the
  *     least ones, whose boundaries no merge crosses
  * @param fixedStageNames the stages whose chains keep their counts even then
+ * @param forwardsHashes whether forwarded records carry routing hashes; see {@link OrderOrigins}.
+ *     It is false for the tasks and stored records of earlier releases
  */
 public record PlanOptions(
     int defaultPartitionCount,
@@ -27,7 +29,8 @@ public record PlanOptions(
     int firstGroupId,
     @Since(2) boolean checksRecords,
     @Since(4) boolean isAutomatic,
-    @Since(4) List<String> fixedStageNames) {
+    @Since(4) List<String> fixedStageNames,
+    @Since(4) boolean forwardsHashes) {
   public static final int MAX_PARTITION_COUNT = 4096;
 
   public PlanOptions {
@@ -43,7 +46,15 @@ public record PlanOptions(
       Map<String, Integer> stagePartitionCounts,
       boolean fusion,
       int firstGroupId) {
-    this(defaultPartitionCount, stagePartitionCounts, fusion, firstGroupId, true, false, List.of());
+    this(
+        defaultPartitionCount,
+        stagePartitionCounts,
+        fusion,
+        firstGroupId,
+        true,
+        false,
+        List.of(),
+        true);
   }
 
   public PlanOptions withAutomatic(boolean automatic, Collection<String> fixedNames) {
@@ -54,7 +65,37 @@ public record PlanOptions(
         firstGroupId,
         checksRecords,
         automatic,
-        automatic ? List.copyOf(fixedNames) : List.of());
+        automatic ? List.copyOf(fixedNames) : List.of(),
+        forwardsHashes);
+  }
+
+  /** Returns these options with other counts, for groups from {@code newFirstGroupId} on. */
+  public PlanOptions withCounts(
+      int defaultCount, Map<String, Integer> stageCounts, int newFirstGroupId) {
+    return new PlanOptions(
+        defaultCount,
+        stageCounts,
+        fusion,
+        newFirstGroupId,
+        checksRecords,
+        isAutomatic,
+        fixedStageNames,
+        forwardsHashes);
+  }
+
+  /**
+   * Returns the options for new tasks with empty channels, which can change their records' format.
+   */
+  public PlanOptions withForwardedHashes() {
+    return new PlanOptions(
+        defaultPartitionCount,
+        stagePartitionCounts,
+        fusion,
+        firstGroupId,
+        checksRecords,
+        isAutomatic,
+        fixedStageNames,
+        checksRecords);
   }
 
   /** Returns options with one partition count for all stages and group ids from 0. */

@@ -8,7 +8,10 @@ import dev.gtflow.api.internal.graph.StageKind;
 public enum Routing {
   /** By {@link dev.gtflow.api.codec.Partitioner}, on the key of the receiving stage. */
   HASH,
-  /** The sender's partition modulo the receiver count, which is a fixed route for every key. */
+  /**
+   * By the hash that each record {@link OrderOrigins#carriesHash carries}, or else the sender's
+   * partition modulo the receiver count. Either is a fixed route for every key.
+   */
   FORWARD,
   /** Any receiver with credit. */
   ANY,

@@ -41,7 +41,8 @@ public final class TaskLayouts {
                   return chain.stages().equals(old.stages())
                       && chain.inboundChannels().equals(old.inboundChannels())
                       && chain.checkpointed() == old.checkpointed()
-                      && (chain.partitionCount() == old.partitionCount() || chain.canChangeRanges())
+                      && (chain.partitionCount() == old.partitionCount()
+                          || oldPlan.canChangeRanges(old))
                       && (chain.partitionCount() > 1
                           || resized.isAutomatic(chain)
                           || taskCounts.applyAsInt(chain.groupId()) == 1
@@ -107,17 +108,16 @@ public final class TaskLayouts {
                   chain.partitionCount(),
                   chain.checkpointed() ? "" : ", no checkpoints",
                   stages));
-      chain
-          .outboundChannels()
-          .forEach(channel -> layout.add(describeChannel(plan.graph(), channel)));
+      chain.outboundChannels().forEach(channel -> layout.add(describeChannel(plan, channel)));
     }
     return layout;
   }
 
-  private static String describeChannel(JobGraph graph, ChannelPlan plan) {
+  private static String describeChannel(ExecutionPlan jobPlan, ChannelPlan plan) {
+    JobGraph graph = jobPlan.graph();
     Channel channel = plan.channel();
     long parallelIndex = graph.countEarlierParallelChannels(plan.id());
-    return "%s %s.%s -> %s.%s of type %s with routing %s"
+    return "%s %s.%s -> %s.%s of type %s with routing %s%s"
         .formatted(
             parallelIndex == 0 ? "a channel" : "parallel channel " + (parallelIndex + 1),
             channel.fromStage(),
@@ -125,6 +125,7 @@ public final class TaskLayouts {
             channel.toStage(),
             graph.getStage(channel.toStage()).inputs().get(channel.inputIndex()).name(),
             channel.type(),
-            plan.routing());
+            plan.routing(),
+            OrderOrigins.carriesHash(jobPlan, channel) ? " by hash" : "");
   }
 }

@@ -1,0 +1,67 @@
+package dev.gtflow.runtime.chain;
+
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.internal.graph.Channel;
+import dev.gtflow.api.internal.plan.ChannelPlan;
+import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.api.internal.plan.LoadedJob;
+import dev.gtflow.api.internal.plan.OrderOrigins;
+import dev.gtflow.api.internal.plan.Routing;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
+import java.util.function.ToIntFunction;
+
+/**
+ * Chooses how one task encodes and routes the records of an unfused channel.
+ *
+ * @param rangeIndex the task's position in its group, in hash order
+ */
+record ChannelWriters(
+    ExecutionPlan plan,
+    LoadedJob job,
+    ChainEnvironment environment,
+    int rangeIndex,
+    Invocation invocation) {
+  RecordWriter createWriter(
+      ChannelPlan outbound, Codec<Object> codec, ChainOutput output, Receivers receivers) {
+    Channel channel = outbound.channel();
+    // A receiver without a key checks the key of a later stage, so it must know the exceptions.
+    BooleanSupplier isRegrouped =
+        outbound.routing() == Routing.FORWARD && channel.type().isComplete()
+            ? invocation::isKeyObsolete
+            : null;
+    if (OrderOrigins.carriesHash(plan, channel)) {
+      HashForwarder forwarder =
+          new HashForwarder(OrderHashes.createGetter(plan, channel, invocation), receivers);
+      return new RecordWriter(
+          codec, output, record -> forwarder.selectIndex(), forwarder::computeHash, isRegrouped);
+    }
+    return new RecordWriter(
+        codec,
+        output,
+        createRouter(outbound, receivers),
+        OrderOrigins.carriesOrigin(plan, channel) ? createOriginGetter(channel) : null,
+        isRegrouped);
+  }
+
+  private ToIntFunction<Object> createRouter(ChannelPlan outbound, Receivers receivers) {
+    return switch (outbound.routing()) {
+      case HASH ->
+          new KeyRouter(
+              plan,
+              job,
+              environment,
+              outbound,
+              receivers,
+              rangeIndex,
+              createOriginGetter(outbound.channel()),
+              invocation);
+      case FORWARD -> record -> rangeIndex % receivers.getCount();
+      case ANY, BROADCAST -> record -> ChainOutput.ANY_PARTITION;
+    };
+  }
+
+  private IntSupplier createOriginGetter(Channel channel) {
+    return OrderOrigins.isMergedBefore(plan, channel) ? () -> invocation.origin : () -> rangeIndex;
+  }
+}
