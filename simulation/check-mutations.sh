@@ -243,6 +243,26 @@ options=(--jobs EVENT_TIME --faults RANGE_CHANGES)
 check_mutation range_mark_is_not_repeated MarkTracker \
   'getVertex(channel.fromStage()).hasSentMark = false;' ''
 
+options=(--jobs CHAINED --faults 'RANGE_CHANGES,SLOW_STAGES,POWER_LOSS_EVERYWHERE,SLOW_DISK,FLUSH_AND_READ')
+check_mutation chained_retention_ignores_hold SinkReadService \
+  'Math.min(offset, expiry.holds().findHeldOffset(owner.getTaskId()))' 'offset'
+check_mutation chained_hold_follows_processed_records SourcePositions \
+  'return durablePositions;' 'return encodePositions();'
+check_mutation chained_partial_chunk_counts_own_records RangeInput \
+  'selection.indexes().applyAsInt(processedCount)' 'processedCount'
+check_mutation chained_child_forgets_cursor SourcePositions \
+  'new Position(part, position.cursor(),' 'new Position(part, Optional.empty(),'
+check_mutation chained_join_ignores_positions RangeCursors \
+  '&& !isEqual' '&& false'
+check_mutation chained_key_selector_is_ignored RecordSelector \
+  'return source.key().isEmpty()' 'return true'
+check_mutation chained_mark_of_fastest_partition JobReader \
+  '.min()' '.max()'
+check_mutation chained_mark_needs_a_record SinkPartition \
+  'markMillis > checkpointedMarkMillis' 'false'
+check_mutation chained_flush_omits_upstream LinkGuard \
+  'upstream.state() == JobState.STOPPED' 'true'
+
 # Few seeds fail a child in its first milliseconds, and none suspends a sender.
 run_seeds() {
   mvn -B -q -Dquick -pl simulation -am test -Dtest=RangeChangeTest
@@ -346,26 +366,6 @@ check_mutation drain_ignores_pending_work ChainDriver \
   'loop.nowNanos() - lastOpenNanos < MAX_CALL_DRAIN_NANOS' 'false'
 check_mutation queue_of_pending_work_is_unbounded AsyncCalls \
   'pending.size() < pendingLimit &&' ''
-
-options=(--jobs CHAINED --faults 'RANGE_CHANGES,SLOW_STAGES,POWER_LOSS_EVERYWHERE,SLOW_DISK,FLUSH_AND_READ')
-check_mutation chained_retention_ignores_hold SinkReadService \
-  'Math.min(offset, expiry.holds().findHeldOffset(owner.getTaskId()))' 'offset'
-check_mutation chained_hold_follows_processed_records SourcePositions \
-  'return durablePositions;' 'return encodePositions();'
-check_mutation chained_partial_chunk_counts_own_records RangeInput \
-  'selection.indexes().applyAsInt(processedCount)' 'processedCount'
-check_mutation chained_child_forgets_cursor SourcePositions \
-  'new Position(part, position.cursor(),' 'new Position(part, Optional.empty(),'
-check_mutation chained_join_ignores_positions RangeCursors \
-  '&& !isEqual' '&& false'
-check_mutation chained_key_selector_is_ignored RecordSelector \
-  'return source.key().isEmpty()' 'return true'
-check_mutation chained_mark_of_fastest_partition JobReader \
-  '.min()' '.max()'
-check_mutation chained_mark_needs_a_record SinkPartition \
-  'markMillis > checkpointedMarkMillis' 'false'
-check_mutation chained_flush_omits_upstream LinkGuard \
-  'upstream.state() == JobState.STOPPED' 'true'
 
 run_seeds() {
   mvn -B -q -Dquick -pl storage -am test -Dtest=LogTest -Dsurefire.failIfNoSpecifiedTests=false

@@ -127,6 +127,7 @@ final class TopicDirectory {
     List<TaskId> relays = group.get().listTasks(job.id());
     JobEndpoints endpoints = RouteService.describeEndpoints(job);
     return endpoints.sources().stream()
+        .filter(JobEndpoints.Endpoint::hasProducers)
         .map(source -> new Topic(job.name(), source, relays, endpoints.latencyMillis()))
         .toList();
   }

@@ -206,6 +206,31 @@ class ChainedClusterTest {
   }
 
   @Test
+  void upgradesAddAndRemoveALinkAlsoAfterTheUpstreamJobIsDeleted() {
+    await(admin.deployJob(UP, JAR, createOptions(Map.of(), 2, Map.of())));
+    await(admin.deployJob(DOWN, JAR, createOptions(Map.of(), 3, Map.of())));
+    sendLines();
+    for (int round = 1; round <= 2; round++) {
+      await(upgrade(DOWN, CONSUMER));
+      await(admin.flushJob(DOWN, TIMEOUT));
+      // A source that is added again starts at the oldest record.
+      RangeTestJob.assertCounts(read(DOWN).records(), 1, round);
+      if (round == 2) {
+        await(admin.changeJob(UP, ChangeJob.Action.STOP));
+        await(admin.changeJob(UP, ChangeJob.Action.DELETE));
+        assertSuspended("that job does not exist");
+      }
+      await(upgrade(DOWN, Map.of("reads", "")));
+      assertThat(await(admin.getStatus()).jobs())
+          .allSatisfy(
+              job -> {
+                assertThat(job.consumers()).isEmpty();
+                assertThat(job.stallCause()).isNull();
+              });
+    }
+  }
+
+  @Test
   void deletionNeedsAStoppedJobWhoseRecordsAreRead() {
     deployBoth(Map.of());
     await(admin.changeJob(DOWN, ChangeJob.Action.STOP));
@@ -305,6 +330,8 @@ class ChainedClusterTest {
     await(admin.deployJob(UP, JAR, createOptions(Map.of(), 1, Map.of())));
     for (int round = 0; round < 10; round++) {
       sendLines();
+      // Each round is thus a chunk of its own, of which only the first is in the source's queue.
+      await(admin.repartitionJob(UP, Optional.of(2 - round % 2), Map.of()));
     }
     // Each key's records are then 19 s apart.
     recordCost = Duration.ofMillis(300);
@@ -372,7 +399,8 @@ class ChainedClusterTest {
 
   private CompletableFuture<Void> upgrade(String jobName, Map<String, String> parameters) {
     return admin.upgradeJob(
-        jobName, new UpgradeOptions(parameters, Map.of(), false).withDataLoss());
+        jobName,
+        new UpgradeOptions(parameters, Map.of(), false).withDataLoss().withUnchangedKeys());
   }
 
   private void replaceUpstreamJob(BackupRepository backup) {

@@ -30,8 +30,9 @@ final class RangeFollower {
    *
    * @param chunk empty if only the position has changed
    * @param end the position after it
+   * @param waitStartNanos when its records may have been committed at the earliest
    */
-  record Delivery(Optional<FetchedChunk> chunk, SourcePositions.Position end) {
+  record Delivery(Optional<FetchedChunk> chunk, SourcePositions.Position end, long waitStartNanos) {
     int countBytes() {
       return OVERHEAD_BYTES
           + chunk
@@ -146,7 +147,7 @@ final class RangeFollower {
         break;
       }
       delivered = end;
-      Delivery delivery = new Delivery(chunk, end);
+      Delivery delivery = new Delivery(chunk, end, waitStartNanos.orElse(loop.nowNanos()));
       outstandingBytes += delivery.countBytes();
       deliveries.add(delivery);
     }

@@ -72,11 +72,14 @@ final class RangeInput {
                     }));
   }
 
+  /** Returns how long the oldest unprocessed record may have been waiting. */
   long getWaitNanos() {
     RangeFollower current = follower;
-    return current == null
-        ? RangeFollower.UNKNOWN_WAIT_NANOS
-        : Math.max(current.getWaitNanos(context.getLoop().nowNanos()), 0);
+    long nowNanos = context.getLoop().nowNanos();
+    if (!deliveries.isEmpty()) {
+      return nowNanos - deliveries.element().waitStartNanos();
+    }
+    return current == null ? RangeFollower.UNKNOWN_WAIT_NANOS : current.getWaitNanos(nowNanos);
   }
 
   /** A submitted chunk is still processed, and moves the position. */

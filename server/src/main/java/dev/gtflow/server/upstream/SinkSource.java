@@ -50,7 +50,6 @@ final class SinkSource implements RangeInput.Source {
   private @Nullable RecordSelector selector;
 
   private boolean isCheckpointScheduled;
-  private boolean isReopenScheduled;
 
   SinkSource(TaskContext context, EventLoop mainLoop, Stage stage, Upstream upstream) {
     this.context = context;
@@ -61,7 +60,11 @@ final class SinkSource implements RangeInput.Source {
     context.addParticipant(SourcePositions.getSectionName(stage.name()), positions);
     queue = context.getSourceQueue(stage.name());
     queue.setUnreportedWait(
-        () -> inputs.stream().mapToLong(RangeInput::getWaitNanos).max().orElse(0));
+        () ->
+            inputs.stream()
+                .mapToLong(RangeInput::getWaitNanos)
+                .max()
+                .orElse(selector == null ? 0 : RangeFollower.UNKNOWN_WAIT_NANOS));
   }
 
   SourcePositions getPositions() {
@@ -133,6 +136,7 @@ final class SinkSource implements RangeInput.Source {
   /** The metadata, which the plugin follows, decides whether the job or its sink is gone. */
   @Override
   public void onFailure(RequestException failure) {
+    closeInputs();
     if (failure.isTransient()
         || Set.of(AdminErrors.UNKNOWN_JOB, ReadRequest.UNKNOWN_SINK).contains(failure.getCode())) {
       scheduleReopening();
@@ -142,7 +146,6 @@ final class SinkSource implements RangeInput.Source {
         "source \"%s\" cannot continue to read %s: %s"
             .formatted(stage.name(), stage.getLink(), failure.getMessage());
     // The sink may have deleted what the successor of a superseded task has processed.
-    closeInputs();
     Futures.reportFailure(context.confirmOwnership().thenRun(() -> suspendTask(cause)));
   }
 
@@ -173,7 +176,7 @@ final class SinkSource implements RangeInput.Source {
     Futures.reportFailure(
         join.thenAcceptAsync(
             joined -> {
-              // No inputs are open while a failure waits to be confirmed.
+              // No inputs are open after a failure.
               if (joined.size() < separate.size()
                   && separate.equals(positions.listPositions())
                   && queue.getQueuedBytes() == 0
@@ -188,19 +191,14 @@ final class SinkSource implements RangeInput.Source {
   }
 
   private void scheduleReopening() {
-    if (!isReopenScheduled) {
-      isReopenScheduled = true;
-      context.getLoop().schedule(REOPEN_DELAY_NANOS, this::reopenInputs);
-    }
+    context.getLoop().schedule(REOPEN_DELAY_NANOS, this::reopenInputs);
   }
 
   /** New readers start at the positions, which must therefore cover every queued record. */
   private void reopenInputs() {
-    isReopenScheduled = false;
     if (selector != null && queue.getQueuedBytes() > 0) {
       scheduleReopening();
     } else if (selector != null) {
-      closeInputs();
       openInputs();
     }
   }
