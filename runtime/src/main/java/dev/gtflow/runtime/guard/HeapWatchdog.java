@@ -166,7 +166,10 @@ public final class HeapWatchdog {
       collectionListener.accept(usedBytes, isFullCollection);
       isCollectionPending &= !isFullCollection;
       if (checkThreads(usedBytes, stateBytesSource.getAsLong(), isFullCollection)
-          && !isCollectionPending) {
+          && !isCollectionPending
+          // After a failed promotion, a full collection has already run, and its notification
+          // follows.
+          && HeapRecovery.getUsedBytes() >= usedBytes / 10 * 9) {
         isCollectionPending = true;
         System.gc();
       }
