@@ -25,6 +25,9 @@ final class CollectionColumn extends UpdatedColumn implements ConvertibleColumn 
 
   private static final int MAX_LOADED_BYTES = 64 << 10;
 
+  /** A page has too few larger entries for that. */
+  private static final int MAX_LOADED_VALUE_BYTES = 256;
+
   private static final int MAX_READ_AHEAD_BYTES = 256 << 10;
 
   /** The lists of a column may together read this fraction of the state limit ahead. */
@@ -45,6 +48,7 @@ final class CollectionColumn extends UpdatedColumn implements ConvertibleColumn 
   private int nextEvictedSlot;
   private long unflushedEntryBytes;
   private boolean hasFilters;
+  private int lastFoundValueBytes;
 
   /** A map's puts since the last flush, and those of them that were not above all entries. */
   private long putCount;
@@ -87,10 +91,15 @@ final class CollectionColumn extends UpdatedColumn implements ConvertibleColumn 
     }
     long previousBytes = cell.getHeapBytes();
     try {
-      if (cell.size > 0 && cell.size <= MAX_LOADED_ENTRY_COUNT && cell.needsRead(subkey)) {
+      if (cell.size > 0
+          && cell.size <= MAX_LOADED_ENTRY_COUNT
+          && lastFoundValueBytes <= MAX_LOADED_VALUE_BYTES
+          && cell.needsRead(subkey)) {
         cell.tryLoadEntries(stored, MAX_LOADED_BYTES);
       }
-      return cell.findValue(subkey, stored);
+      Text value = cell.findValue(subkey, stored);
+      lastFoundValueBytes = value == null ? lastFoundValueBytes : value.getLength();
+      return value;
     } finally {
       finishRead(cell, previousBytes);
     }
