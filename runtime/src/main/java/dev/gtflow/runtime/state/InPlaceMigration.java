@@ -102,12 +102,20 @@ public final class InPlaceMigration {
     newNamesByOldName.values().forEach(target.getColumns()::activateColumn);
     StateReplay replay = target.getLog().getReplay();
     replay.setLocalHashes(source.getLog().getReplay().getLocalHashes());
-    target.getLog().inheritUnstoredRuns(parent.runs(), sharing.getSharedHashes());
+    var counts =
+        new StateReplay.Counts(source.getKeyCount(), totals, source.cache.listCountingKeys());
+    if (!sharing.hasParentRange()) {
+      target.getLog().inheritUnstoredRuns(parent.runs(), sharing.getSharedHashes());
+      return Optional.of(replay.replayOnSharedRuns(sharing, counts, sharing::copyTimers));
+    }
+    target.getLog().inheritUnstoredRuns(parent.runs(), parent.runs().getRange());
     return Optional.of(
-        replay.replayOnSharedRuns(
-            sharing,
-            new StateReplay.Counts(source.getKeyCount(), totals, source.cache.listCountingKeys()),
-            sharing::copyTimers));
+        sharing
+            .deleteTaskKeys()
+            .thenCompose(
+                deleted ->
+                    replay.replayOnSharedRuns(
+                        sharing, counts, () -> CompletableFuture.completedFuture(null))));
   }
 
   static boolean isLarge(KeyedStore store) {

@@ -16,7 +16,8 @@ import java.util.concurrent.CompletableFuture;
  * depend on the size of the state. Its sweeps then copy them in the background.
  *
  * <p>The parent's own keys lie at the first hash of its range, which is therefore not shared. Of
- * those, the replicated keys and the entries of the timer indexes are copied.
+ * those, the replicated keys and the entries of the timer indexes are copied. A task with the
+ * parent's range may instead share that hash, and delete all its keys but the timer indexes.
  */
 final class RunSharing {
   private final KeyedStore store;
@@ -65,6 +66,36 @@ final class RunSharing {
   long estimateShare(long count) {
     return scaleCount(count, Math.min(range.end(), parentRange.end()))
         - scaleCount(count, Math.max(range.start(), parentRange.start()));
+  }
+
+  boolean hasParentRange() {
+    return range.equals(parentRange);
+  }
+
+  /** Hides the parent's own keys, except its timer indexes, once the store has all its hashes. */
+  CompletableFuture<Void> deleteTaskKeys() {
+    EntryCursor keys = parent.runs().openScan(parent.getReservedHashes());
+    return store.getLog().runSteps(() -> flushKeyDeletions(keys));
+  }
+
+  /** Returns whether keys may remain. */
+  private boolean flushKeyDeletions(EntryCursor keys) {
+    RunWriter writer = store.getLog().getRuns().startFlush();
+    boolean hasKey = true;
+    boolean isEmpty = true;
+    while (hasKey && (isEmpty || writer.getByteCount() < maxFlushBytes)) {
+      hasKey = keys.next();
+      if (hasKey && !toText(keys.getKey()).equals(TimerIndex.KEY)) {
+        writer.startKey(keys.getHash(), keys.getKey());
+        writer.deleteKey();
+        isEmpty = false;
+      }
+      keys.skipKey();
+    }
+    if (!isEmpty) {
+      store.getLog().addImportedFlush(writer);
+    }
+    return hasKey;
   }
 
   /** Copies the replicated keys and this task's timers, once the store has the shared runs. */

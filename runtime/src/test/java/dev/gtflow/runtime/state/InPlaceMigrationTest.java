@@ -167,6 +167,26 @@ class InPlaceMigrationTest {
   }
 
   @Test
+  void timersAreSharedButTaskLocalKeysAreNot() {
+    var first = new SimulatedTask<>(200_000, RunSettings.TINY, FIRST::createStates);
+    addEntries(first, 1);
+    first.store.getInternalColumns().selectTaskLocalKey(new byte[1]);
+    first.states.addEntries("local", 1);
+    first.states.timer.cancel();
+    first.flush();
+
+    var second = migrateTask(first, SECOND);
+
+    second.store.getInternalColumns().selectTaskLocalKey(new byte[1]);
+    assertThat(second.states.value.get()).isNull();
+    int timerCount = 0;
+    while (second.states.timer.trySelectDueKey(Long.MAX_VALUE - 1)) {
+      timerCount++;
+    }
+    assertThat(timerCount).isEqualTo(KEY_COUNT);
+  }
+
+  @Test
   void aMapWhoseKeysChangeIsCopied() {
     var first = new SimulatedTask<>(200_000, RunSettings.TINY, FIRST::createStates);
     addEntries(first, 1);
@@ -211,8 +231,8 @@ class InPlaceMigrationTest {
     target.flush();
     var statistics = target.store.getLog().getMeter().getStatistics();
     assertThat(statistics.flushedBytes())
-        .as("only the timers are copied")
-        .isLessThan(statistics.runBytes() / 10);
+        .as("not even the timers are copied")
+        .isLessThan(KEY_COUNT);
     return target;
   }
 
