@@ -106,10 +106,11 @@ public final class BackgroundCheck {
         scan = null;
         phase = Phase.COMPLETE;
       }
-    } catch (ValueRefusal e) {
+    } catch (RuntimeException e) {
+      // The new task would fail likewise, and this one's state is unaffected.
       dropScans();
       phase = Phase.REFUSED;
-      refusal = String.valueOf(e.getMessage());
+      refusal = e instanceof ValueRefusal ? String.valueOf(e.getMessage()) : e.toString();
     }
     return scan != null || flushScan != null;
   }

@@ -1,6 +1,6 @@
 package dev.gtflow.runtime.state;
 
-/** The new code of a migration has thrown in a {@link ValueCheck}. The old task is unaffected. */
+/** The new code of a migration has thrown in a {@link ValueCheck}. */
 public final class ValueRefusal extends RuntimeException {
   private static final long serialVersionUID = 1;
 
