@@ -6,12 +6,12 @@ import java.util.random.RandomGenerator;
 /**
  * The content of a group member's next request.
  *
- * @param sequence see {@link SyncMember#sequence}
- * @param knownEpoch see {@link SyncMember#knownEpoch}
+ * @param sequence see {@code SyncMember.sequence}
+ * @param knownEpoch see {@code SyncMember.knownEpoch}
  * @param positions those to commit, in hash order
  */
 public record MemberState(long memberId, long sequence, long knownEpoch, List<Position> positions) {
-  /** A position in one slice; see {@link GroupSlice}. */
+  /** A position in one slice; see {@code GroupSlice}. */
   public record Position(long leaseId, String cursor, int generationId) {}
 
   public static MemberState createNew(RandomGenerator random) {

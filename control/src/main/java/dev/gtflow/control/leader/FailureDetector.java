@@ -15,10 +15,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -56,6 +58,9 @@ final class FailureDetector {
   /** Random observers alone would sooner or later all miss a node that has lost some links. */
   private final Map<String, NodeInfo> successfulObservers = new HashMap<>();
 
+  /** Until a verdict is committed, reports would start probes and a wait for their verdicts. */
+  private final Set<Long> declaredStartIds = new HashSet<>();
+
   FailureDetector(
       ControlContext context,
       RaftGroup raft,
@@ -85,7 +90,9 @@ final class FailureDetector {
   /** Probes {@code node} for the rest of its failure timeout, unless that is under way. */
   void suspectNode(NodeInfo node, long silenceNanos) {
     Suspicion suspicion = new Suspicion(node, context.getLoop().nowNanos() - silenceNanos);
-    if (!node.isRunning() || suspicions.putIfAbsent(node.id(), suspicion) != null) {
+    if (!node.isRunning()
+        || declaredStartIds.contains(node.startId())
+        || suspicions.putIfAbsent(node.id(), suspicion) != null) {
       return;
     }
     // A starved observer is suspected again and again, and would never finish a longer probe.
@@ -180,6 +187,11 @@ final class FailureDetector {
       return;
     }
     if (suspicion.isConfirmed && suspicions.remove(node.id(), suspicion)) {
+      declaredStartIds.add(node.startId());
+      context
+          .getLoop()
+          .schedule(
+              context.timeouts().getStepNanos(), () -> declaredStartIds.remove(node.startId()));
       proposer.accept(
           new Command.MarkDown(
               node.id(),
