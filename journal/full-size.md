@@ -183,16 +183,42 @@ The phase gained about the 100 ms that it had cost, judging by runs on different
 | They return | | | | 2.7 | 3 |
 | 10% killed, this time with the controller | 0.3 | 2.1 | 2.9, 3.1, 3.7 | 4.8 | 4 |
 
-## What stands in the way
-
-The limit is a p99 of about 0.4 s. Machines are 82% idle.
-
-1. **Latency** is the producers' linger (250 ms) and lead (35), two commits (70 each), the shuffle, and up to two ticks of the ledger. Shorter waits in the relays or a shorter linger reach 0.6 s, at more CPU time.
-2. **CPU time** is 11%, of which the main loop has 6.4. `InlineSmallCode=1000` [saved a fifth of the compiler's time](compiled-chains.md) locally. A [quorum of 220](stripe-spares.md) would save about a third of the shards' bytes.
-3. **A new controller takes 1.5 to 1.8 s to assign the tasks,** also when the failed processes have exited and refuse connections. That alone is the miss in both rows. Probes could start with the campaign.
-4. **14 ledger tasks were moved one at a time** during the first 95 s, although nothing had failed. The deploy should place them there at once.
-5. Producers and readers are still direct. With four load machines they are few of a node's frames; with hundreds they are not.
-
 ## One wave for each interval
 
 The questions: do ledgers that tick with the sources, instead of twice as often, save a node's CPU time; does an interval of 200 ms then meet the p99; what do smaller compilations and a quorum of 220 add; and where does a new controller's first second go?
+
+Main of that day ran with switches for the variants (b8db1a5e, which was not kept), on one set of machines and in this order. All five runs were exact. The first run on new machines is often the noisiest, which favors the others.
+
+| Seconds 50 to 82; latencies from second 40 on | Ticks of 250 and 125 ms | One tick of 200 ms | Also `InlineSmallCode=1000`, `FreqInlineSize=100` and a quorum of 220 | The same with 250 ms |
+|---|---|---|---|---|
+| `billing` p50; p99 on the worst load machine, ms | 450; 741 | 438; 603 | 450; 636 | 497; 760 |
+| Mean wait for a write quorum, ms | 85 | 72 | 77 | 74 |
+| Mean node, % of its core: the process | 15.8 | 14.4 | 13.5 | 12.1 |
+| Its main loop; task; journal; optimizing compiler | 9.0; 1.7; 1.2; 2.8 | 8.1; 1.8; 1.0; 2.4 | 8.5; 1.8; 1.0; 1.2 | 7.5; 1.6; 0.8; 1.1 |
+| Idle; stolen, % | 72; 2.7 | 76; 1.7 | 76; 1.9 | 79; 1.4 |
+| Socket writes; syncs; checkpoints a second | 188; 23; 4.8 | 165; 19; 5.1 | 183; 19; 5.1 | 151; 16; 4.0 |
+
+One tick of 200 ms became the default. A second tick, 40 ms later, takes only input that missed the first.
+The compiler's options halve a cost that ends after some minutes, and add to one that does not, so they were not adopted. The smaller quorum saved a fifth of the bytes, and no visible time.
+
+The run with faults had that tick and `InlineSmallCode=1000`. In its seconds 50 to 180, the median of the 2-second p99s was 0.54 s. A node took 11.4% of its core in seconds 140 to 180.
+
+| Seconds after the fault | New controller | First verdict | Tasks assigned | Restored: half, 90%, last | Longest latency | Target |
+|---|---|---|---|---|---|---|
+| One server killed | | | 0.1 | | 0.9 | 2 |
+| 45% silent, with the controller | 2.5 | 2.8 | 3.4 | 5.5, 5.9, 7.2 | 8.3 | 8 |
+| They return | | | | | 3.3 | 3 |
+| 10% killed, with the controller | 0.8 | 1.7 | 2.2 | About 3.1, 3.6, 4.2 | 5.7 | 4 |
+
+- **Ending the wait for verdicts early** assigned the tasks 0.7 s sooner in the mass failure, and the longest latency did not change. In both failures, one of the last tasks ran on the same slow machine.
+- **The controller probed nodes again whose verdicts were in flight,** and its wait for those second verdicts delayed the takeovers' commits. That is fixed, and has not run on these machines.
+- **Rebalancing made about 45 single moves** after the failure and the return. They caused every latency above 2 s between the failovers.
+
+## What stands in the way
+
+The limit is a p99 of about 0.4 s. Machines are 80% idle.
+
+1. **CPU time** is 11%, of which the main loop has 7. Its profile is flat, and half of it is packets. Even one tick of 250 ms, which misses the p99, saved only a tenth. So 7% needs fewer packets for each tick: a node answers 40 reads and 20 batches a second directly.
+2. **A new controller needs 0.9 s for its first verdict** after a kill, while 86 live or dead nodes are silent to it, and a dial to it takes over 1 s. Its one core runs the election, the handshakes and the probes in cold code. No profile confirms that.
+3. **The slowest restore decides a failover.** It ends 0.6 to 1.3 s after nine tenths of them, and output needs about 1.2 s more.
+4. Producers and readers are still direct. With four load machines they are half of a node's packets; with hundreds they would be nearly all.

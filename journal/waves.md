@@ -81,8 +81,7 @@ second route preferred an undialed relay to the first route's, so seals waited f
 
 ## What remains, in order
 
-1. **The p99 is not mostly commits.** A record waits up to 250 ms at its producer, and then for two ticks. The shuffle arrives about when the ledger's first tick is due, so ledgers checkpoint 7 times a second instead of 4, and each miss costs
-   125 ms. A downstream tick that follows its input's arrival would save both.
+1. **The p99 is two ticks and one commit.** All stages of a large job now [share one tick](full-size.md#one-wave-for-each-interval) of 200 ms. A shorter one costs CPU time in proportion.
 2. **A stalled relay still holds its cell's commits for 0.3 s**, until a receipt times out. Repeating the missing shards on both routes after twice the usual commit was designed, but not built: some commit is nearly always that late, and each repeat costs a wave.
 3. **Producers and readers are direct**, and about half of a node's packets: 38 read requests and 16 batches a second. Batches should stay direct, since their 140 MB/s would saturate the relays. One subscription for all of a reader's partitions on a node
    would save most of the requests without any relay.
