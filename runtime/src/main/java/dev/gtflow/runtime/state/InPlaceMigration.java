@@ -65,7 +65,7 @@ public final class InPlaceMigration {
       return false;
     }
     source.getLog().flushKeys();
-    return sharing.isPossible(List.of(), target.getColumns());
+    return sharing.isPossible(List.of(), target.getColumns()) && !sharing.hasUnsharedKeys();
   }
 
   /**

@@ -5,6 +5,7 @@ import static dev.gtflow.runtime.state.StateSection.toText;
 
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.protocol.range.HashRange;
+import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.run.compaction.RunSettings;
 import dev.gtflow.runtime.run.format.RunWriter;
 import dev.gtflow.runtime.run.read.EntryCursor;
@@ -16,8 +17,9 @@ import java.util.concurrent.CompletableFuture;
  * depend on the size of the state. Its sweeps then copy them in the background.
  *
  * <p>The parent's own keys lie at the first hash of its range, which is therefore not shared. Of
- * those, the replicated keys and the entries of the timer indexes are copied. A task with the
- * parent's range may instead share that hash, and delete all its keys but the timer indexes.
+ * those, the replicated keys and the entries of the timer indexes are copied, and so are the job's
+ * keys of that hash. A task with the parent's range may instead share it, and delete the parent's
+ * own keys but the timer indexes.
  */
 final class RunSharing {
   private final KeyedStore store;
@@ -34,24 +36,33 @@ final class RunSharing {
     maxFlushBytes = settings.maxUnstoredBytes() / 4;
   }
 
-  /** Returns whether the store can read the parent's heads as its own. It may block. */
+  /** Returns whether the store can read the parent's heads as its own. */
   boolean isPossible(List<String> columnNames, ColumnSet columns) {
-    if (Math.min(range.end(), parentRange.end()) <= Math.max(range.start(), parentRange.start() + 1)
-        || !columnNames.stream()
+    return Math.min(range.end(), parentRange.end())
+            > Math.max(range.start(), parentRange.start() + 1)
+        && columnNames.stream()
             .allMatch(
                 name ->
                     columns.isDeclared(name)
                         || ColumnIds.isRetired(name)
-                        || store.getInternalColumns().isRemovedColumn(name))) {
-      return false;
-    }
+                        || store.getInternalColumns().isRemovedColumn(name));
+  }
+
+  /** Returns whether {@link #copyUnsharedKeys} could have work. It may block. */
+  boolean hasUnsharedKeys() {
     EntryCursor cursor = parent.runs().openScan(parent.getReservedHashes());
     for (; cursor.next(); cursor.skipKey()) {
       if (!InternalColumns.isReservedKey(toText(cursor.getKey()))) {
-        return false;
+        return true;
       }
     }
-    return true;
+    return false;
+  }
+
+  /** Copies the entries of the job's keys at the parent's first hash, unchanged, as if shared. */
+  CompletableFuture<Void> copyUnsharedKeys() {
+    EntryCursor entries = parent.runs().openScan(parent.getReservedHashes());
+    return store.getLog().runSteps(() -> flushUnsharedEntries(entries));
   }
 
   HashRange getSharedHashes() {
@@ -135,6 +146,39 @@ final class RunSharing {
       }
     }
     if (!isEmpty) {
+      store.getLog().addImportedFlush(writer);
+    }
+    return hasEntry;
+  }
+
+  /** Returns whether entries may remain. */
+  private boolean flushUnsharedEntries(EntryCursor entries) {
+    RunWriter writer = null;
+    Bytes writtenKey = null;
+    boolean hasEntry = true;
+    while (writer == null || writer.getByteCount() < maxFlushBytes) {
+      hasEntry = entries.next();
+      if (!hasEntry) {
+        break;
+      }
+      Text key = toText(entries.getKey());
+      if (InternalColumns.isReservedKey(key) || !store.getLog().isImportedKey(key)) {
+        entries.skipKey();
+        continue;
+      }
+      writer = writer == null ? store.getLog().getRuns().startFlush() : writer;
+      if (!entries.getKey().equals(writtenKey)) {
+        writtenKey = entries.getKey();
+        writer.startKey(entries.getHash(), writtenKey);
+      }
+      writer.put(
+          entries.getColumn(),
+          entries.getSubkey(),
+          entries.getSchema(),
+          entries.getExpiry(),
+          entries.getValue());
+    }
+    if (writer != null) {
       store.getLog().addImportedFlush(writer);
     }
     return hasEntry;

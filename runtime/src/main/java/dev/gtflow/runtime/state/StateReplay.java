@@ -166,10 +166,14 @@ final class StateReplay {
   private CompletableFuture<Void> shareRuns(
       RunSharing sharing, StateSection.Root root, LogTail imported) {
     store.getLog().getRuns().inheritRuns(root.manifest(), sharing.getSharedHashes());
-    return replayOnSharedRuns(
-        sharing,
-        new Counts(imported.getKeyCount(), imported.getTotals(), root.pinnedKeys()),
-        () -> sharing.copyTaskKeys().thenCompose(copied -> importTail(imported)));
+    return sharing
+        .copyUnsharedKeys()
+        .thenCompose(
+            unused ->
+                replayOnSharedRuns(
+                    sharing,
+                    new Counts(imported.getKeyCount(), imported.getTotals(), root.pinnedKeys()),
+                    () -> sharing.copyTaskKeys().thenCompose(copied -> importTail(imported))));
   }
 
   /** Adds a parent's share of {@code counts}, and applies what its runs lack by {@code replay}. */

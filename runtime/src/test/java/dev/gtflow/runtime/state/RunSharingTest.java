@@ -3,6 +3,8 @@ package dev.gtflow.runtime.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Partitioner;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.run.compaction.RunSettings;
@@ -10,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -50,6 +54,39 @@ class RunSharingTest {
     assertThat(firedCount).isEqualTo(KEY_COUNT);
   }
 
+  /** A split at the median of a sample cuts at the hash of a key. */
+  @Test
+  void aKeyAtTheFirstHashIsCopiedAndTheOthersAreShared() {
+    List<byte[]> keys = LongStream.range(0, KEY_COUNT).mapToObj(Codecs.LONG::encode).toList();
+    long firstHash =
+        keys.stream()
+            .mapToLong(
+                key -> Integer.toUnsignedLong(Partitioner.computeRoutingHash(key, 0, key.length)))
+            .min()
+            .orElseThrow();
+    HashRange range = new HashRange(firstHash, HashRange.FULL.end());
+    Task parent = createTask(0, range);
+    parent.store.getLog().finishReplay();
+    for (int index = 0; index < KEY_COUNT; index++) {
+      parent.store.selectKey(keys.get(index), 0, keys.get(index).length);
+      parent.timer.set(index);
+    }
+    Task child = createTask(1, range);
+
+    for (Bytes section : writeSnapshot(parent)) {
+      child.store.getLog().importSection(section, hash -> true);
+      runs.await(child.store.getLog().awaitCapacity());
+    }
+    runs.await(child.store.getLog().finishSharedImport());
+    child.store.getLog().finishReplay();
+
+    assertThat(child.store.getLog().getInheritedIndexes()).isNotEmpty();
+    for (byte[] key : keys) {
+      assertThat(child.timer.trySelectDueKey(KEY_COUNT)).isTrue();
+      assertThat(child.store.copyCurrentKey()).isEqualTo(key);
+    }
+  }
+
   private List<Bytes> writeParentLog(int parentIndex, int parentCount) {
     Task parent = createTask(parentIndex);
     parent.store.getLog().finishReplay();
@@ -62,7 +99,11 @@ class RunSharingTest {
   }
 
   private Task createTask(int groupId) {
-    KeyedStore store = runs.createStore(new StateMemory(1 << 30), RunSettings.TINY, groupId);
+    return createTask(groupId, HashRange.FULL);
+  }
+
+  private Task createTask(int groupId, HashRange range) {
+    KeyedStore store = runs.createStore(new StateMemory(1 << 30), RunSettings.TINY, groupId, range);
     TimerColumn timer = store.createTimers("timer");
     store.open();
     return new Task(store, timer);

@@ -45,6 +45,10 @@ public final class SimulatedRuns implements EventLoop {
 
   /** Creates the store of a new epoch of the task with {@code groupId}. */
   public KeyedStore createStore(StateMemory memory, RunSettings settings, int groupId) {
+    return createStore(memory, settings, groupId, HashRange.FULL);
+  }
+
+  KeyedStore createStore(StateMemory memory, RunSettings settings, int groupId, HashRange range) {
     long epoch = ++lastEpoch;
     LogOpener opener =
         new LogOpener() {
@@ -75,7 +79,7 @@ public final class SimulatedRuns implements EventLoop {
             opener,
             read -> simulator.await(read, TIMEOUT),
             () -> {});
-    KeyedStore store = new KeyedStore(memory, context, HashRange.FULL, context.random().nextLong());
+    KeyedStore store = new KeyedStore(memory, context, range, context.random().nextLong());
     store.getLog().permitWrites();
     return store;
   }
