@@ -23,6 +23,7 @@ class LoadBalancingTest {
   private TestCluster cluster = new TestCluster(1, 3, 0);
   private ToIntFunction<TaskId> permilles = task -> 0;
   private int otherCpuPercent;
+  private String lateNodeId = "";
 
   @Test
   void newTasksArePlacedByTheCpuLimits() {
@@ -31,6 +32,22 @@ class LoadBalancingTest {
     cluster.createJob("job", 7);
 
     assertThat(cluster.listTaskCounts()).containsExactly(3, 3, 1);
+  }
+
+  @Test
+  void nodeThatWasSaturatedIsNotSlowWhileItFinishesItsBacklog() {
+    startNodes(1000, 1000, 1000);
+    JobInfo job = cluster.createJob("job", 3);
+    permilles = task -> 800;
+    runFor(Duration.ofSeconds(30));
+
+    permilles = task -> 300;
+    lateNodeId = cluster.nodes.get(0).id;
+    runFor(Duration.ofSeconds(7));
+    assertThat(cluster.listEpochs(job)).containsOnly(1L);
+
+    runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getLeader().getView().getSlowNodes()).containsKey(lateNodeId);
   }
 
   @Test
@@ -224,7 +241,13 @@ class LoadBalancingTest {
 
   private TaskLoad createLoad(TaskAssignment owner) {
     return new TaskLoad(
-        owner.task(), owner.epoch(), 300, 50_000, 10, permilles.applyAsInt(owner.task()), 0);
+        owner.task(),
+        owner.epoch(),
+        owner.nodeId().equals(lateNodeId) ? 3000 : 300,
+        50_000,
+        10,
+        permilles.applyAsInt(owner.task()),
+        0);
   }
 
   private static List<Integer> listPartitions(TestNode node) {

@@ -125,9 +125,10 @@ final class LoadTable {
     return medianCpuPercent;
   }
 
+  /** Counts the collector's pauses too, in which cores are idle but of no use to a further task. */
   int getCpuPercent(String nodeId) {
     LeaderInput.Load report = nodeLoads.get(nodeId);
-    return report == null ? 0 : report.cpuPercent();
+    return report == null ? 0 : Math.min(100, report.cpuPercent() + report.collectorPercent());
   }
 
   /** Returns the load of the node's tasks for its busy cores, relative to the median node. */

@@ -121,6 +121,7 @@ final class NodeLoad {
     return Comparator.<NodeLoad>comparingDouble(
             load -> (load.groupTaskCount + addedCount) / load.capacity)
         .thenComparingDouble(load -> (load.chainTaskCount + addedCount) / load.capacity)
+        .thenComparingInt(load -> load.groupTaskCount)
         .thenComparingInt(load -> load.busyPermille / Tuning.BUSY_STEP_PERMILLE)
         .thenComparingInt(load -> load.dutyCount)
         .thenComparingInt(load -> load.machine.chainTaskCount)

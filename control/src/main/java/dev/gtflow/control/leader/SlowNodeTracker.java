@@ -14,6 +14,7 @@ import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.env.EventLoop;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ final class SlowNodeTracker {
   private final HealthModel health;
   private final LoadTable loads;
   private final RandomGenerator random;
+  private final Map<String, Long> saturationNanosByNodeId = new HashMap<>();
   private final Set<String> testedNodeIds = new HashSet<>();
   private final Map<String, String> pendingCauses = new TreeMap<>();
 
@@ -129,11 +131,19 @@ final class SlowNodeTracker {
   private Optional<String> findCause(LeaderInput.Load report, List<TaskLoad> lateTasks) {
     // Lag and short pauses are normal on a saturated machine, whose capacity is lowered instead.
     boolean isSaturated = isSaturated(report.cpuPercent());
+    if (isSaturated) {
+      saturationNanosByNodeId.put(report.nodeId(), loop.nowNanos());
+    }
+    // Its tasks are the last to finish a backlog, also when the others no longer take its cores.
+    saturationNanosByNodeId
+        .values()
+        .removeIf(nanos -> loop.nowNanos() - nanos > Tuning.RECOVERY_NANOS);
+    boolean wasSaturated = saturationNanosByNodeId.containsKey(report.nodeId());
     if (loads.isLongPause(report.pauseMillis() / (isSaturated ? 3 : 1))) {
       return Optional.of("CPU: its process paused for " + report.pauseMillis() + " ms");
     }
     return lateTasks.stream()
-        .filter(load -> !isSaturated && !loads.isHeavy(load))
+        .filter(load -> !wasSaturated && !loads.isHeavy(load))
         .findFirst()
         .map(
             load ->
