@@ -193,7 +193,7 @@ class LoadBalancingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"45, false", "450, true"})
+  @CsvSource({"45, false", "150, false", "450, true"})
   void largeClusterMovesOnlyHeavyTasksForTheirLoad(int permille, boolean isMoved) {
     cluster = new TestCluster(1, 64, 0);
     startNodes(Collections.nCopies(64, 1000).stream().mapToInt(each -> each).toArray());

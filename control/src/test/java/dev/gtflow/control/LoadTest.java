@@ -318,7 +318,8 @@ class LoadTest {
   @ParameterizedTest
   @CsvSource({
     "5, 10, 0, false",
-    "5, 200, 0, true",
+    "5, 200, 0, false",
+    "5, 300, 0, true",
     "0, 200, 100, false",
     "0, 400, 50, false",
     "0, 400, 100, true"

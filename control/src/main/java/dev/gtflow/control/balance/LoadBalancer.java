@@ -29,6 +29,9 @@ public final class LoadBalancer {
 
   private static final int MIN_SPARSE_SURPLUS_PERMILLE = 100;
 
+  /** For the same reason, such a node is relieved only if its tasks use this much of it. */
+  private static final double LOADED_UTILIZATION = 0.5;
+
   /** After a move, its target must be below this multiple of the source's former utilization. */
   private static final double MAX_TARGET_FACTOR = 0.95;
 
@@ -87,6 +90,13 @@ public final class LoadBalancer {
   /** Returns the load from which a task is placed by its load. */
   public static int getMinTaskPermille(boolean isSparse) {
     return isSparse ? MIN_SPARSE_TASK_PERMILLE : MIN_TASK_PERMILLE;
+  }
+
+  /**
+   * Returns whether a node among many servers needs relief, if that is its measured utilization.
+   */
+  public static boolean isLoaded(double utilization) {
+    return utilization >= LOADED_UTILIZATION;
   }
 
   /** Returns whether a node with this utilization needs no relief while the load spreads. */
@@ -183,7 +193,9 @@ public final class LoadBalancer {
     }
 
     private Optional<Urgency> findUrgency(LoadedNode source) {
-      if (source.isWarmingUp || minTargetPercent >= LoadedNode.SATURATED_PERCENT) {
+      if (source.isWarmingUp
+          || (isSparse && !isLoaded(source.computeUtilization(0)))
+          || minTargetPercent >= LoadedNode.SATURATED_PERCENT) {
         return Optional.empty();
       } else if (source.cpuPercent >= PRESSURE_PERCENT
           && source.cpuPercent >= minTargetPercent + MIN_HEADROOM_PERCENT) {

@@ -1,5 +1,6 @@
 package dev.gtflow.control.leader;
 
+import dev.gtflow.control.balance.LoadBalancer;
 import dev.gtflow.control.metadata.StateLimits;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
@@ -24,7 +25,8 @@ final class NodeLoad {
    *
    * @param count 0 for a task that its children replace, and otherwise 1
    */
-  record Weight(int count, int busyPermille, int loadPermille, long stateBytes) {}
+  record Weight(
+      int count, int busyPermille, int loadPermille, boolean isWarmingUp, long stateBytes) {}
 
   final NodeInfo node;
   final Condition nodeCondition;
@@ -40,6 +42,7 @@ final class NodeLoad {
   private int taskCount;
   private int busyPermille;
   private int loadPermille;
+  private int measuredPermille;
   private long stateBytes;
   int chainTaskCount;
 
@@ -66,6 +69,7 @@ final class NodeLoad {
     groupTaskCount += count;
     busyPermille += sign * weight.busyPermille();
     loadPermille += sign * weight.loadPermille();
+    measuredPermille += weight.isWarmingUp() ? 0 : sign * weight.loadPermille();
     stateBytes += sign * weight.stateBytes();
     if (kind == TaskGroup.Kind.CHAIN) {
       chainTaskCount += count;
@@ -104,13 +108,17 @@ final class NodeLoad {
     return evensTaskCounts ? groupOrder <= 0 : groupOrder < 0 && !source.hasLightPair();
   }
 
-  private boolean isBusy() {
-    return busyPermille >= Tuning.BUSY_STEP_PERMILLE;
+  /** Counts only the tasks that have warmed up, since cold code only seems to load a node. */
+  boolean isLoaded() {
+    return LoadBalancer.isLoaded(measuredPermille / capacity);
   }
 
-  /** Includes tasks that have not reported their load yet, as after a failover. */
   boolean hasFewLightTasks() {
-    return chainTaskCount <= Tuning.MAX_KEPT_LIGHT_TASK_COUNT && !isBusy();
+    return chainTaskCount <= Tuning.MAX_KEPT_LIGHT_TASK_COUNT && !isLoaded();
+  }
+
+  private boolean isBusy() {
+    return busyPermille >= Tuning.BUSY_STEP_PERMILLE;
   }
 
   private boolean hasLightPair() {

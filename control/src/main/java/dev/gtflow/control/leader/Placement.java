@@ -192,7 +192,7 @@ final class Placement {
         LoadedNode node = nodes.get(owners.get(task));
         if (node != null && group.kind() == TaskGroup.Kind.CHAIN && !replacedTasks.contains(task)) {
 
-          node.addTask(task, getWeight(task).loadPermille(), isWarmingUp(task));
+          node.addTask(task, getWeight(task).loadPermille(), getWeight(task).isWarmingUp());
           groupsByTask.put(task, group);
         }
       }
@@ -348,11 +348,10 @@ final class Placement {
     return permille == 0 || target.computeUtilization(permille) <= source.computeUtilization(0);
   }
 
-  /** A relay has no task, but is busier than most nodes. Cold code only seems to saturate one. */
-  private boolean isSaturatedByTasks(NodeLoad source, TaskId task) {
-    return health.getCpuPercent(source.node.id()) >= Tuning.SATURATED_CPU_PERCENT
-        && 1000 * source.computeUtilization(0) >= Tuning.HEAVY_TASK_PERMILLE
-        && !isWarmingUp(task);
+  /** A relay has no task, but is busier than most nodes, so it relieves only such a one. */
+  private boolean isSaturatedByTasks(NodeLoad source) {
+    return source.isLoaded()
+        && health.getCpuPercent(source.node.id()) >= Tuning.SATURATED_CPU_PERCENT;
   }
 
   private boolean isWarmingUp(TaskId task) {
@@ -410,7 +409,7 @@ final class Placement {
                         && keepsLoadsEven(task, owners.get(task), target)
                         && target.staysLighterThan(owners.get(task), group.kind())
                         && !(keepsLightTasks && owners.get(task).hasFewLightTasks())
-                        && (!isAvoided(target) || isSaturatedByTasks(owners.get(task), task))
+                        && (!isAvoided(target) || isSaturatedByTasks(owners.get(task)))
                         && target.hasRoomFor(getStateBytes(task))
                         && !isPinned.test(task))
             .max(
@@ -444,11 +443,12 @@ final class Placement {
         task,
         key ->
             replacedTasks.contains(task)
-                ? new NodeLoad.Weight(0, 0, 0, metadata.getResidentStateBytes(task))
+                ? new NodeLoad.Weight(0, 0, 0, false, metadata.getResidentStateBytes(task))
                 : new NodeLoad.Weight(
                     1,
                     health.getBusyPermille(task),
                     health.getEstimates().getPermille(task),
+                    isWarmingUp(task),
                     metadata.getResidentStateBytes(task)));
   }
 

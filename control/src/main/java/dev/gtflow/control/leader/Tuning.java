@@ -55,7 +55,7 @@ final class Tuning {
   /** A task with this multiple of the mean load needs an idle node more than compiled code. */
   static final int HEAVY_LOAD_FACTOR = 3;
 
-  /** Among many servers, a node that is not busy keeps this many tasks while others have none. */
+  /** Among many servers, a node that is not loaded keeps this many tasks while others have none. */
   static final int MAX_KEPT_LIGHT_TASK_COUNT = 4;
 
   /** The least number of peers that probe a silent node, or test a slow one. */
