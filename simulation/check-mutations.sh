@@ -185,6 +185,8 @@ check_mutation record_overtakes_deferred_key StageInput \
   '!deferred.hasKeyHash(keyHash)' 'true'
 check_mutation checkpoint_omits_deferred_records DeferredRecords \
   'boolean hasRecords = recordCount > 0;' 'boolean hasRecords = false;'
+check_mutation split_loses_key_at_first_hash RunSharing \
+  'if (writer != null) {' 'if (false) {'
 check_mutation restore_omits_timer_index TimerIndex \
   'hasEntries ? Long.MIN_VALUE : NONE' 'NONE'
 check_mutation deduplication_forgets_early HorizonDeduplicator \

@@ -4,6 +4,7 @@ import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.internal.evolution.MigrationRules;
 import dev.gtflow.api.internal.evolution.SchemaResolver;
 import dev.gtflow.api.internal.graph.StateSpec;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.runtime.run.read.EntryCursor;
 import dev.gtflow.runtime.state.Conversions.Change;
 import dev.gtflow.runtime.state.Conversions.Step;
@@ -65,7 +66,7 @@ public final class InPlaceMigration {
       return false;
     }
     source.getLog().flushKeys();
-    return sharing.isPossible(List.of(), target.getColumns()) && !sharing.hasUnsharedKeys();
+    return sharing.isPossible(List.of(), target.getColumns());
   }
 
   /**
@@ -73,10 +74,12 @@ public final class InPlaceMigration {
    * upgrade has not, since only now can the change be undone.
    */
   public CompletableFuture<Void> checkValues(long operationId, List<ValueCheck.Target> targets) {
+    HashRange hashes =
+        parent.runs().getRange().intersect(target.getLog().getRuns().getRange()).orElseThrow();
     EntryCursor cursor =
         source.getLog().getReplay().isCheckedBy(operationId)
-            ? parent.runs().openFlushScan(sharing.getSharedHashes())
-            : parent.runs().openScan(sharing.getSharedHashes());
+            ? parent.runs().openFlushScan(hashes)
+            : parent.runs().openScan(hashes);
     ValueCheck check = new ValueCheck(parent, targets);
     return target.getLog().runSteps(() -> check.tryCheckEntries(cursor));
   }
@@ -106,7 +109,11 @@ public final class InPlaceMigration {
         new StateReplay.Counts(source.getKeyCount(), totals, source.cache.listCountingKeys());
     if (!sharing.hasParentRange()) {
       target.getLog().inheritUnstoredRuns(parent.runs(), sharing.getSharedHashes());
-      return Optional.of(replay.replayOnSharedRuns(sharing, counts, sharing::copyTimers));
+      return Optional.of(
+          sharing
+              .copyUnsharedKeys()
+              .thenCompose(
+                  copied -> replay.replayOnSharedRuns(sharing, counts, sharing::copyTimers)));
     }
     target.getLog().inheritUnstoredRuns(parent.runs(), parent.runs().getRange());
     return Optional.of(

@@ -48,17 +48,6 @@ final class RunSharing {
                         || store.getInternalColumns().isRemovedColumn(name));
   }
 
-  /** Returns whether {@link #copyUnsharedKeys} could have work. It may block. */
-  boolean hasUnsharedKeys() {
-    EntryCursor cursor = parent.runs().openScan(parent.getReservedHashes());
-    for (; cursor.next(); cursor.skipKey()) {
-      if (!InternalColumns.isReservedKey(toText(cursor.getKey()))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Copies the entries of the job's keys at the parent's first hash, unchanged, as if shared. */
   CompletableFuture<Void> copyUnsharedKeys() {
     EntryCursor entries = parent.runs().openScan(parent.getReservedHashes());
@@ -96,7 +85,9 @@ final class RunSharing {
     boolean isEmpty = true;
     while (hasKey && (isEmpty || writer.getByteCount() < maxFlushBytes)) {
       hasKey = keys.next();
-      if (hasKey && !toText(keys.getKey()).equals(TimerIndex.KEY)) {
+      if (hasKey
+          && InternalColumns.isReservedKey(toText(keys.getKey()))
+          && !toText(keys.getKey()).equals(TimerIndex.KEY)) {
         writer.startKey(keys.getHash(), keys.getKey());
         writer.deleteKey();
         isEmpty = false;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.internal.evolution.MigrationRules;
 import dev.gtflow.api.internal.graph.StateSpec;
@@ -184,6 +185,18 @@ class InPlaceMigrationTest {
       timerCount++;
     }
     assertThat(timerCount).isEqualTo(KEY_COUNT);
+  }
+
+  @Test
+  void aKeyAtTheFirstHashIsShared() {
+    String key = "ksujgvms";
+    byte[] encoded = Codecs.STRING.encode(key);
+    assertThat(Partitioner.computeRoutingHash(encoded, 0, encoded.length)).isZero();
+    var first = new SimulatedTask<>(200_000, RunSettings.TINY, FIRST::createStates);
+    addToKey(first, key, 300);
+    addEntries(first, 1);
+
+    assertAllKeys(migrateTask(first, SECOND));
   }
 
   @Test
