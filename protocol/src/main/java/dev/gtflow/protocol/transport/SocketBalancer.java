@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 final class SocketBalancer {
   static final long PERIOD_NANOS = MILLISECONDS.toNanos(250);
 
-  static final int IDLE_PERIOD_COUNT = 20;
+  private static final int IDLE_PERIOD_COUNT = 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(SocketBalancer.class);
 
@@ -34,7 +34,7 @@ final class SocketBalancer {
    * About a seventh of a core. With less, a busy main loop has other work, such as the wake-ups of
    * a latency target, and I/O loops would only add to those.
    */
-  static final long MIN_WORK_BYTES_PER_PERIOD = 60 << 20;
+  private static final long MIN_WORK_BYTES_PER_PERIOD = 60 << 20;
 
   /** Bounds the main loop's time for one period's moves. */
   private static final int MAX_MOVE_COUNT = 1024;

@@ -41,6 +41,11 @@ class SocketLoopTest {
       Map.of(Permission.NODE, "node-token", Permission.PRODUCE, "produce-token");
   private static final Bytes FILLER = createFiller();
 
+  /** The documented thresholds. They are no references, so that changing one fails a test. */
+  private static final long BUSY_BYTES_PER_PERIOD = 60 << 20;
+
+  private static final int IDLE_PERIOD_COUNT = 20;
+
   @TempDir Path directory;
   private final List<Endpoint> endpoints = new ArrayList<>();
   private final Queue<Throwable> haltCauses = new ConcurrentLinkedQueue<>();
@@ -51,7 +56,7 @@ class SocketLoopTest {
   private long nowNanos;
   private long mainCpuNanos;
   private long workBytes;
-  private long workBytesPerPeriod = SocketBalancer.MIN_WORK_BYTES_PER_PERIOD / 4;
+  private long workBytesPerPeriod = BUSY_BYTES_PER_PERIOD - 1;
 
   @AfterEach
   void closeEndpoints() {
@@ -186,17 +191,20 @@ class SocketLoopTest {
     runPeriods(balancer, clients, 4, 0.9);
     assertThat(listSocketLoops()).allMatch(SocketLoop::isMainLoop);
 
-    workBytesPerPeriod = SocketBalancer.MIN_WORK_BYTES_PER_PERIOD;
-    runPeriods(balancer, clients, 4, 0.4);
+    workBytesPerPeriod = BUSY_BYTES_PER_PERIOD;
+    runPeriods(balancer, clients, 4, 0.49);
     assertThat(listSocketLoops()).allMatch(SocketLoop::isMainLoop);
 
-    runPeriods(balancer, clients, 2, 0.9);
+    runPeriods(balancer, clients, 1, 0.51);
+    assertThat(listSocketLoops()).allMatch(SocketLoop::isMainLoop);
+    runPeriods(balancer, clients, 1, 0.51);
     assertThat(listSocketLoops()).anyMatch(SocketLoop::isMainLoop);
     assertThat(listSocketLoops().stream().distinct()).hasSize(3);
 
-    runPeriods(balancer, clients, SocketBalancer.IDLE_PERIOD_COUNT - 1, 0.1);
+    runPeriods(balancer, clients, IDLE_PERIOD_COUNT + 1, 0.31);
+    runPeriods(balancer, clients, IDLE_PERIOD_COUNT - 1, 0.29);
     assertThat(listSocketLoops().stream().distinct()).hasSize(3);
-    runPeriods(balancer, clients, 2, 0.1);
+    runPeriods(balancer, clients, 2, 0.29);
     assertThat(listSocketLoops()).allMatch(SocketLoop::isMainLoop);
   }
 
