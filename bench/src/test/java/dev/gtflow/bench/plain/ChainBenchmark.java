@@ -46,7 +46,7 @@ final class ChainBenchmark implements ChainEnvironment {
   /** One of three partitions at the peak load, with a checkpoint every 250 ms. */
   private static final int KEY_COUNT = Integer.getInteger("keys", 20_000);
 
-  private static final int RECORDS_PER_CHECKPOINT = 125_000;
+  private static final int RECORDS_PER_CHECKPOINT = Integer.getInteger("records", 125_000);
   private static final int CHECKPOINT_COUNT = Integer.getInteger("checkpoints", 120);
 
   private interface LineGenerator {
