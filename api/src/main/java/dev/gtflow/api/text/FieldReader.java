@@ -47,7 +47,7 @@ public final class FieldReader {
       array = line.getArray();
     }
     if (line instanceof TextBatch.Element element
-        && (element.getBatch() == scanner.getBatch() || tryParseBatch(element.getBatch()))) {
+        && (element.getBatch() == scanner.getBatch() || tryParseBatch(element))) {
       row = element.getIndex();
       return !isInvalid[row];
     }
@@ -84,9 +84,13 @@ public final class FieldReader {
     return position == lineStart - 1 && !isInvalid[row];
   }
 
-  /** Waits for a batch's second line in a row, so that scattered lines do not each cost a batch. */
-  private boolean tryParseBatch(TextBatch batch) {
-    if (batch != previousBatch || batch.getSize() < MIN_BATCH_SIZE) {
+  /**
+   * Waits for a batch's first line or its second one in a row, so that scattered lines do not each
+   * cost a batch.
+   */
+  private boolean tryParseBatch(TextBatch.Element element) {
+    TextBatch batch = element.getBatch();
+    if ((batch != previousBatch && element.getIndex() > 0) || batch.getSize() < MIN_BATCH_SIZE) {
       previousBatch = batch;
       return false;
     }

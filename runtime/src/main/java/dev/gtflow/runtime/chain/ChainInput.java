@@ -19,7 +19,7 @@ public final class ChainInput {
   /**
    * A slice is prefetched and parsed together, and the limit of the state applies between slices.
    */
-  private static final int MAX_SLICE_BYTES = 64 << 10;
+  private static final int MAX_SLICE_BYTES = 96 << 10;
 
   private final String stageName;
   private final Invocation invocation;

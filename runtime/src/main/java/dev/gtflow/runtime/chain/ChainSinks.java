@@ -16,10 +16,10 @@ import java.util.Map;
 final class ChainSinks {
   /** Stores an event's value as the record, so that other readers see no difference. */
   private static final class EventWriter implements CheckedEmitter {
-    private final RecordWriter values;
+    private final CheckedEmitter values;
     private final SinkAnnotator annotator;
 
-    EventWriter(RecordWriter values, SinkAnnotator annotator) {
+    EventWriter(CheckedEmitter values, SinkAnnotator annotator) {
       this.values = values;
       this.annotator = annotator;
     }
@@ -76,8 +76,8 @@ final class ChainSinks {
   }
 
   @SuppressWarnings("unchecked") // The type checker has matched the records with the codec.
-  private RecordWriter createRecordWriter(String sinkName, Codec<?> codec, int partition) {
-    return new RecordWriter(
+  private CheckedEmitter createRecordWriter(String sinkName, Codec<?> codec, int partition) {
+    return ChannelWriters.createRecordWriter(
         Codecs.normalize((Codec<Object>) codec),
         requireNonNull(outputsByName.get(sinkName)),
         record -> partition,

@@ -1,15 +1,18 @@
 package dev.gtflow.runtime.chain;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.internal.compile.ClassCopier;
 import dev.gtflow.api.internal.graph.Channel;
 import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.api.internal.plan.OrderOrigins;
 import dev.gtflow.api.internal.plan.Routing;
+import java.lang.invoke.MethodHandles;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses how one task encodes and routes the records of an unfused channel.
@@ -22,7 +25,20 @@ record ChannelWriters(
     ChainEnvironment environment,
     int rangeIndex,
     Invocation invocation) {
-  RecordWriter createWriter(
+  private static final ClassCopier<CheckedEmitter> WRITERS =
+      new ClassCopier<>(MethodHandles.lookup(), RecordWriter.class);
+
+  /** Returns a {@link RecordWriter} of a class that only codecs of this class share. */
+  static CheckedEmitter createRecordWriter(
+      Codec<Object> codec,
+      ChainOutput output,
+      ToIntFunction<Object> router,
+      @Nullable IntSupplier originGetter,
+      @Nullable BooleanSupplier isRegrouped) {
+    return WRITERS.createInstance(codec, 0, codec, output, router, originGetter, isRegrouped);
+  }
+
+  CheckedEmitter createWriter(
       ChannelPlan outbound, Codec<Object> codec, ChainOutput output, Receivers receivers) {
     Channel channel = outbound.channel();
     // A receiver without a key checks the key of a later stage, so it must know the exceptions.
@@ -33,10 +49,10 @@ record ChannelWriters(
     if (OrderOrigins.carriesHash(plan, channel)) {
       HashForwarder forwarder =
           new HashForwarder(OrderHashes.createGetter(plan, channel, invocation), receivers);
-      return new RecordWriter(
+      return createRecordWriter(
           codec, output, record -> forwarder.selectIndex(), forwarder::computeHash, isRegrouped);
     }
-    return new RecordWriter(
+    return createRecordWriter(
         codec,
         output,
         createRouter(outbound, receivers),

@@ -11,7 +11,11 @@ import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes the records that leave a chain, and chooses their partition. */
+/**
+ * Encodes the records that leave a chain, and chooses their partition.
+ *
+ * <p>Each codec class gets a copy of this class, so it must have no lambdas or nested classes.
+ */
 final class RecordWriter implements CheckedEmitter {
 
   private final Codec<Object> codec;
