@@ -248,10 +248,6 @@ check_mutation range_mark_is_not_repeated MarkTracker \
 options=(--jobs CHAINED --faults 'RANGE_CHANGES,SLOW_STAGES,POWER_LOSS_EVERYWHERE,SLOW_DISK,FLUSH_AND_READ')
 check_mutation chained_retention_ignores_hold SinkReadService \
   'Math.min(offset, expiry.holds().findHeldOffset(owner.getTaskId()))' 'offset'
-check_mutation chained_hold_follows_processed_records SourcePositions \
-  'return durablePositions;' 'return encodePositions();'
-check_mutation chained_partial_chunk_counts_own_records RangeInput \
-  'selection.indexes().applyAsInt(processedCount)' 'processedCount'
 check_mutation chained_child_forgets_cursor SourcePositions \
   'new Position(part, position.cursor(),' 'new Position(part, Optional.empty(),'
 check_mutation chained_join_ignores_positions RangeCursors \
@@ -264,6 +260,15 @@ check_mutation chained_mark_needs_a_record SinkPartition \
   'markMillis > checkpointedMarkMillis' 'false'
 check_mutation chained_flush_omits_upstream LinkGuard \
   'upstream.state() == JobState.STOPPED' 'true'
+
+# Few seeds fail a consumer inside a shared chunk, or stall its checkpoints for a retention's interval.
+run_seeds() {
+  mvn -B -q -Dquick -pl simulation -am test -Dtest=ChainedClusterTest -Dsurefire.failIfNoSpecifiedTests=false
+}
+check_mutation chained_partial_chunk_counts_own_records RangeInput \
+  'selection.indexes().applyAsInt(processedCount)' 'processedCount'
+check_mutation chained_hold_follows_processed_records SourcePositions \
+  'return durablePositions;' 'return encodePositions();'
 
 # Few seeds fail a child in its first milliseconds, and none suspends a sender.
 run_seeds() {

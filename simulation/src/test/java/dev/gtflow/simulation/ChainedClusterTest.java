@@ -152,6 +152,43 @@ class ChainedClusterTest {
   }
 
   @Test
+  void holdCoversProcessedRecordsUntilTheirCheckpointIsDurable() {
+    await(admin.deployJob(UP, JAR, createOptions(Map.of(), 1, Map.of(SINK, 1L))));
+    await(admin.deployJob(DOWN, JAR, createOptions(CONSUMER, 1, Map.of())));
+    await(admin.changeJob(DOWN, ChangeJob.Action.STOP));
+    sendLines();
+    recordCost = Duration.ofMillis(40);
+    await(admin.changeJob(DOWN, ChangeJob.Action.RESUME));
+    simulator.runFor(Duration.ofMillis(500));
+
+    cluster
+        .getNodes()
+        .forEach(node -> node.getProcess().getDisk().setMaxSyncLatency(Duration.ofHours(1)));
+    simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(getSummary(DOWN).tasks().get(0).processedRecordCount())
+        .isEqualTo(RangeTestJob.KEY_COUNT);
+    assertThat(getSummary(UP).consumers().get(0).heldRecordCount())
+        .isGreaterThan(RangeTestJob.KEY_COUNT / 2);
+  }
+
+  @Test
+  void checkpointInsideASharedChunkKeepsExactlyTheProcessedRecords() {
+    await(admin.deployJob(UP, JAR, createOptions(Map.of(), 1, Map.of())));
+    sendLines();
+    sendLines();
+    recordCost = Duration.ofMillis(200);
+    await(admin.deployJob(DOWN, JAR, createOptions(CONSUMER, 3, Map.of())));
+    simulator.runFor(Duration.ofSeconds(3));
+    assertThat(read(DOWN).records()).hasSizeBetween(1, 2 * RangeTestJob.KEY_COUNT - 1);
+
+    cluster.getNodes().forEach(SimulatedNode::restartProcess);
+    await(admin.flushJob(DOWN, TIMEOUT));
+
+    RangeTestJob.assertCounts(read(DOWN).records(), 1, 2);
+  }
+
+  @Test
   void trimDeletesOnlyWhatTheConsumerHasCommitted() {
     deployBoth(Map.of());
     sendLines();
@@ -338,6 +375,14 @@ class ChainedClusterTest {
     await(
         admin.deployJob(
             DOWN, JAR, createOptions(Map.of("reads", UP, "expires", "true"), 1, Map.of())));
+    simulator.runFor(Duration.ofSeconds(30));
+    assertThat(getSummary(DOWN).laggingProducers())
+        .singleElement()
+        .satisfies(
+            lag -> {
+              assertThat(lag.producer()).isEqualTo("up/out");
+              assertThat(lag.lagMillis()).isBetween(20_000L, 40_000L);
+            });
     simulator.await(admin.flushJob(DOWN, Duration.ofMinutes(10)), Duration.ofMinutes(10));
     RangeTestJob.assertCounts(read(DOWN).records(), 1, 10);
 

@@ -11,7 +11,6 @@ import dev.gtflow.api.internal.eventtime.Event;
 import dev.gtflow.api.internal.eventtime.EventTimers;
 import dev.gtflow.api.internal.eventtime.ProgressOperator;
 import dev.gtflow.api.internal.graph.Channel;
-import dev.gtflow.api.internal.graph.SinkLink;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.plan.ChainPlan;
@@ -440,10 +439,8 @@ final class MarkTracker {
   private long computeInputMillis(MarkVertex vertex, List<EventTimeProgress> slowestProducers) {
     long millis = vertex.sourceMark.getAsLong();
     if (sources.contains(vertex) && millis < Long.MAX_VALUE) {
-      SinkLink link = vertex.stage.getLink();
       slowestProducers.add(
-          new EventTimeProgress(
-              vertex.stage.name(), link.jobName() + "/" + link.sinkName(), millis));
+          new EventTimeProgress(vertex.stage.name(), vertex.stage.getLink().formatPath(), millis));
     }
     if (vertex.findOperator() instanceof ProgressOperator<?> operator) {
       Event<String> slowest = operator.findSlowestProducer().orElse(null);

@@ -2,6 +2,7 @@ package dev.gtflow.server.upstream;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.api.internal.graph.Stage;
@@ -36,6 +37,7 @@ final class SinkSource implements RangeInput.Source {
   private static final int CHECKPOINTS_PER_TICK = 8;
 
   private static final long JOIN_INTERVAL_NANOS = MILLISECONDS.toNanos(700);
+  private static final long LAG_REPORT_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final long REOPEN_DELAY_NANOS = SECONDS.toNanos(1);
 
   private final TaskContext context;
@@ -59,12 +61,7 @@ final class SinkSource implements RangeInput.Source {
     positions = new SourcePositions(SourceParents.getRange(context));
     context.addParticipant(SourcePositions.getSectionName(stage.name()), positions);
     queue = context.getSourceQueue(stage.name());
-    queue.setUnreportedWait(
-        () ->
-            inputs.stream()
-                .mapToLong(RangeInput::getWaitNanos)
-                .max()
-                .orElse(selector == null ? 0 : RangeFollower.UNKNOWN_WAIT_NANOS));
+    queue.setUnreportedWait(this::computeWaitNanos);
   }
 
   SourcePositions getPositions() {
@@ -76,6 +73,7 @@ final class SinkSource implements RangeInput.Source {
     queue.advanceMark(positions.computeMarkMillis());
     openInputs();
     scheduleJoin();
+    scheduleLagReport(context.getLoop().nowNanos());
   }
 
   void stopReading() {
@@ -160,6 +158,33 @@ final class SinkSource implements RangeInput.Source {
   private void closeInputs() {
     inputs.forEach(input -> input.close(mainLoop));
     inputs.clear();
+  }
+
+  private long computeWaitNanos() {
+    return inputs.stream()
+        .mapToLong(RangeInput::getWaitNanos)
+        .max()
+        .orElse(selector == null ? 0 : RangeFollower.UNKNOWN_WAIT_NANOS);
+  }
+
+  /** Reports the sink as a lagging producer. An older backlog counts from {@code startNanos}. */
+  private void scheduleLagReport(long startNanos) {
+    context
+        .getLoop()
+        .schedule(
+            LAG_REPORT_INTERVAL_NANOS,
+            () -> {
+              if (selector != null) {
+                long lagNanos =
+                    Math.min(computeWaitNanos(), context.getLoop().nowNanos() - startNanos);
+                context.reportProducerLag(
+                    stage.name(),
+                    stage.getLink().formatPath(),
+                    NANOSECONDS.toMillis(lagNanos),
+                    queue.getQueuedBytes());
+                scheduleLagReport(startNanos);
+              }
+            });
   }
 
   private void scheduleJoin() {

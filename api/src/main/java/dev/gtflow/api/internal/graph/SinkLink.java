@@ -6,8 +6,9 @@ package dev.gtflow.api.internal.graph;
  * @param isComplete whether the source also takes the records' event times and the sink's marks
  */
 public record SinkLink(String jobName, String sinkName, boolean isComplete) {
-  public boolean refersTo(String otherJobName, String otherSinkName) {
-    return jobName.equals(otherJobName) && sinkName.equals(otherSinkName);
+  /** Returns the name under which the status shows the sink as a producer. */
+  public String formatPath() {
+    return jobName + "/" + sinkName;
   }
 
   @Override
