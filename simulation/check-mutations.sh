@@ -92,8 +92,6 @@ check_mutation foreign_cluster_is_accepted ProcessIdentity \
 
 check_mutation group_accepts_superseded_commit ReaderGroup \
   'if (index < 0) {' 'if (index < 0) { if (true) continue;'
-check_mutation group_revokes_busy_member ReaderGroup \
-  'request.mode() == SyncMember.Mode.IDLE &&' ''
 check_mutation group_commits_before_the_caller AsyncGroupReader \
   'isIdle ? readers.listPositionsBefore(List.of()) : List.of()' 'readers.listPositionsBefore(List.of())'
 check_mutation group_joins_unequal_cursors RangeCursors \
@@ -337,6 +335,8 @@ check_mutation group_slice_skips_uncommitted_keyless_records SliceReaders \
   'position.getOffset(task) >= endOffset' 'true'
 check_mutation group_slice_takes_keyless_records_early SliceReaders \
   'position.hasBegun(task, range)' 'true'
+check_mutation group_revokes_busy_member ReaderGroup \
+  'request.mode() == SyncMember.Mode.IDLE &&' ''
 check_mutation group_member_ends_beside_a_dead_one ReaderGroup \
   'getContact(other).lastNumber > joinNumber' 'true'
 check_mutation keys_change_readers_silently AsyncReader \

@@ -125,8 +125,11 @@ final class GroupMembers {
       return;
     }
     if (members.size() == 1 || random.nextInt(3) == 0) {
-      member.process.pause();
-      simulator.schedule(random.nextLong(MAX_PAUSE_NANOS), member.process::resume);
+      if (random.nextBoolean()) {
+        member.pauseProcess();
+      } else {
+        member.pausesBeforeCommit = true;
+      }
       return;
     }
     members.remove(member);
@@ -141,6 +144,9 @@ final class GroupMembers {
     final SimulatedProcess process = cluster.startClient(Permission.READ);
     boolean isLeaving;
 
+    /** After other pauses, a heartbeat usually tells the member that it is superseded. */
+    boolean pausesBeforeCommit;
+
     private final EventLoop loop = process.getMainLoop();
     private GroupHistory.Transaction transaction = history.beginTransaction();
 
@@ -153,6 +159,11 @@ final class GroupMembers {
                   new AsyncGroupReader(routes, job.getJobName(), group, GroupOptions.FOLLOW)));
     }
 
+    void pauseProcess() {
+      process.pause();
+      simulator.schedule(random.nextLong(MAX_PAUSE_NANOS), process::resume);
+    }
+
     private void pollBatches(AsyncGroupReader reader) {
       if (isLeaving) {
         Futures.onCompletion(
@@ -163,7 +174,11 @@ final class GroupMembers {
           reader,
           reader.poll(POLL_NANOS, 1 << random.nextInt(4, 12)).thenApply(transaction::addBatches),
           hasRecords -> {
-            if (hasRecords && random.nextInt(3) == 0) {
+            if (hasRecords && pausesBeforeCommit) {
+              pausesBeforeCommit = false;
+              loop.execute(() -> commitBatches(reader));
+              pauseProcess();
+            } else if (hasRecords && random.nextInt(3) == 0) {
               pollBatches(reader);
             } else {
               loop.schedule(

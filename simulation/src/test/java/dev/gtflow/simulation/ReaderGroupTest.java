@@ -318,6 +318,7 @@ class ReaderGroupTest {
     AsyncProducer sender = unfused.job.openProducer(RangeTestJob.SOURCE);
     SinkShape.MAPPED.sendRound(unfused, sender, 1);
     unfused.repartitionJob(1);
+    assertThat(unfused.watchRoutes().getSink(RangeTestJob.SINK).generations()).hasSize(2);
     SinkShape.MAPPED.sendRound(unfused, sender, 2);
 
     for (int pollCount = 0; pollCount < 40; pollCount++) {

@@ -73,7 +73,10 @@ enum SinkShape {
       case SUPPLIED_KEY -> lines = pipeline.readRecords(source, Codecs.STRING, KEY);
       default ->
           lines =
-              pipeline.readLines(source, KEY, ',', 0).map("format", Codecs.STRING, Text::toString);
+              pipeline
+                  .readLines(source, KEY, ',', 0)
+                  .map("format", Codecs.STRING, Text::toString)
+                  .map("strip", Codecs.STRING, String::strip);
     }
     if (this == UNORDERED) {
       lines.writeTo(RangeTestJob.SINK, Guarantee.unordered().exactlyOnce());
