@@ -1,6 +1,7 @@
 package dev.gtflow.client.admin;
 
 import dev.gtflow.protocol.admin.AccessState;
+import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.ChangeNode;
 import dev.gtflow.protocol.admin.ChangeRange;
