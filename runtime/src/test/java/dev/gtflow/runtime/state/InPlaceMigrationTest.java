@@ -14,6 +14,7 @@ import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.OrderedMapState;
 import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.runtime.run.compaction.RunSettings;
 import dev.gtflow.runtime.state.InPlaceMigration.Mapping;
 import java.time.Duration;
@@ -25,6 +26,8 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Migrates every kind of state twice, with keys of all three versions in the runs. */
 class InPlaceMigrationTest {
@@ -187,6 +190,24 @@ class InPlaceMigrationTest {
     assertThat(timerCount).isEqualTo(KEY_COUNT);
   }
 
+  /** A split at the median of a sample cuts at the hash of a key. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aKeyAtTheFirstHashKeepsItsState(boolean keepsRange) {
+    long firstHash =
+        IntStream.range(0, KEY_COUNT)
+            .mapToObj(index -> Codecs.STRING.encode(createKey(index)))
+            .mapToLong(
+                key -> Integer.toUnsignedLong(Partitioner.computeRoutingHash(key, 0, key.length)))
+            .min()
+            .orElseThrow();
+    HashRange range = new HashRange(firstHash, HashRange.FULL.end());
+    var first = new SimulatedTask<>(range, 200_000, RunSettings.TINY, FIRST::createStates);
+    addEntries(first, 1);
+
+    assertAllKeys(migrateTask(first, SECOND, keepsRange ? range : HashRange.FULL));
+  }
+
   @Test
   void aKeyAtTheFirstHashIsShared() {
     String key = "ksujgvms";
@@ -221,9 +242,19 @@ class InPlaceMigrationTest {
 
   private static <T, F extends Enum<F>, U, G extends Enum<G>>
       SimulatedTask<States<U, G>> migrateTask(SimulatedTask<States<T, F>> old, Version<U, G> next) {
+    var target = migrateTask(old, next, HashRange.FULL);
+    assertThat(target.store.getLog().getMeter().getStatistics().flushedBytes())
+        .as("not even the timers are copied")
+        .isLessThan(KEY_COUNT);
+    return target;
+  }
+
+  private static <T, F extends Enum<F>, U, G extends Enum<G>>
+      SimulatedTask<States<U, G>> migrateTask(
+          SimulatedTask<States<T, F>> old, Version<U, G> next, HashRange range) {
     old.store.close();
-    var source = old.createSuccessor(old.states.version::createStates);
-    var target = old.createSuccessor(next::createStates);
+    var source = old.createSuccessor(range, old.states.version::createStates);
+    var target = old.createSuccessor(range, next::createStates);
     source.importSections(old);
     source.store.getLog().finishReplay();
     List<StateSpec> from = old.states.version.listSpecs();
@@ -243,16 +274,14 @@ class InPlaceMigrationTest {
     target.store.getLog().finishReplay();
     target.flush();
     var statistics = target.store.getLog().getMeter().getStatistics();
-    assertThat(statistics.flushedBytes())
-        .as("not even the timers are copied")
-        .isLessThan(KEY_COUNT);
+    assertThat(statistics.flushedBytes()).isLessThan(statistics.runBytes() / 10);
     return target;
   }
 
   /** Every twentieth key gets large collections. The long keys are not repeated in their rows. */
   private <T, F extends Enum<F>> void addEntries(SimulatedTask<States<T, F>> task, int keyStep) {
     for (int index = 0; index < KEY_COUNT; index += keyStep) {
-      addToKey(task, "key" + index + "-".repeat(index % 2 * 20), index % 20 == 0 ? 300 : 1);
+      addToKey(task, createKey(index), index % 20 == 0 ? 300 : 1);
       task.runFor(Duration.ofMillis(100));
     }
     task.flush();
@@ -281,5 +310,9 @@ class InPlaceMigrationTest {
           task.selectKey(key);
           task.states.assertEntries(key, count);
         });
+  }
+
+  private static String createKey(int index) {
+    return "key" + index + "-".repeat(index % 2 * 20);
   }
 }

@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.state;
 
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.run.compaction.RunSettings;
@@ -18,22 +19,33 @@ final class SimulatedTask<S> {
 
   private final RunSettings settings;
   private final int groupId;
+  private final HashRange range;
   private final Function<KeyedStore, S> stateFactory;
   private int passStartIndex;
 
   SimulatedTask(long limitBytes, RunSettings settings, Function<KeyedStore, S> stateFactory) {
-    this(new SimulatedRuns(1), 0, limitBytes, settings, stateFactory);
+    this(HashRange.FULL, limitBytes, settings, stateFactory);
+  }
+
+  SimulatedTask(
+      HashRange range,
+      long limitBytes,
+      RunSettings settings,
+      Function<KeyedStore, S> stateFactory) {
+    this(new SimulatedRuns(1), 0, range, limitBytes, settings, stateFactory);
     store.getLog().finishReplay();
   }
 
   private SimulatedTask(
       SimulatedRuns runs,
       int groupId,
+      HashRange range,
       long limitBytes,
       RunSettings settings,
       Function<KeyedStore, S> stateFactory) {
     this.runs = runs;
     this.groupId = groupId;
+    this.range = range;
     this.settings = settings;
     this.stateFactory = stateFactory;
     openStore(limitBytes);
@@ -41,8 +53,12 @@ final class SimulatedTask<S> {
 
   /** Returns an empty task of the next group, whose replay the caller must finish. */
   <T> SimulatedTask<T> createSuccessor(Function<KeyedStore, T> factory) {
+    return createSuccessor(range, factory);
+  }
+
+  <T> SimulatedTask<T> createSuccessor(HashRange newRange, Function<KeyedStore, T> factory) {
     return new SimulatedTask<>(
-        runs, groupId + 1, store.getNodeMemory().getLimitBytes(), settings, factory);
+        runs, groupId + 1, newRange, store.getNodeMemory().getLimitBytes(), settings, factory);
   }
 
   /** Passes the log of {@code parent} to this task, whose import the caller must finish. */
@@ -119,7 +135,7 @@ final class SimulatedTask<S> {
   }
 
   private void openStore(long limitBytes) {
-    store = runs.createStore(new StateMemory(limitBytes), settings, groupId);
+    store = runs.createStore(new StateMemory(limitBytes), settings, groupId, range);
     states = stateFactory.apply(store);
     store.open();
   }
