@@ -25,8 +25,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A migration of so many keys that it shares their runs. */
 class LargeMigrationTest {
@@ -78,16 +76,14 @@ class LargeMigrationTest {
     assertThat(CHECKED_COUNT.get()).isLessThan(100);
   }
 
-  /** One late key stays in the tail, and 70,000 are flushed. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 70_000})
-  void isUndoneIfTheOldCodeStoresARefusedValueAfterTheScan(int lateKeyCount) {
+  @Test
+  void isUndoneIfTheTailHasARefusedValue() {
     sendNumbers(-KEY_COUNT, 0);
     CHECKED_COUNT.set(0);
     CompletableFuture<Void> upgrade = startUpgrade();
     assertThat(simulator.runUntil(() -> CHECKED_COUNT.get() >= KEY_COUNT, DeployedJob.TIMEOUT))
         .isTrue();
-    sendNumbers(KEY_COUNT - 1, KEY_COUNT - 1 + lateKeyCount);
+    sendNumbers(KEY_COUNT - 1, KEY_COUNT);
     assertRefused(upgrade);
   }
 

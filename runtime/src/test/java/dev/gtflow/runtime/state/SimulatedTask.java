@@ -123,7 +123,14 @@ final class SimulatedTask<S> {
     runs.await(store.getLog().finishReplayInSteps());
   }
 
-  private void beginPass() {
+  StateSection.Root getLastRoot() {
+    return sections.stream()
+        .flatMap(section -> StateSection.decode(section).orElseThrow().root().stream())
+        .reduce((earlier, later) -> later)
+        .orElseThrow();
+  }
+
+  void beginPass() {
     passStartIndex = sections.size();
     store.getLog().beginSnapshot();
   }

@@ -257,12 +257,7 @@ class StoreBoundsTest {
 
   /** Returns the level of each reference of the last manifest in the checkpoint log. */
   private static List<Integer> listLoggedLevels(SimulatedTask<?> task) {
-    StateSection.Root root =
-        task.sections.stream()
-            .flatMap(section -> StateSection.decode(section).orElseThrow().root().stream())
-            .reduce((earlier, later) -> later)
-            .orElseThrow();
-    return Manifest.decode(root.manifest()).references().stream()
+    return Manifest.decode(task.getLastRoot().manifest()).references().stream()
         .map(reference -> ((Logged) reference.location()).level())
         .toList();
   }
