@@ -133,7 +133,7 @@ final class RunMaintenance {
     references.add(0, flush);
     reader.setReferences(references);
     pendingFlushes.put(flush.run(), flushNumber);
-    policy.recordFlush(getInventory(), flush.run().getDescriptor().byteCount());
+    policy.recordFlush(flush.run().getDescriptor().byteCount());
     startDueWork();
   }
 

@@ -23,16 +23,13 @@ public final class CompactionPolicy {
   /** Upper levels may reach this fraction of the base before sweeps start. */
   private static final double UPPER_RATIO = 0.4;
 
+  /** Above this fraction, sweeps are no longer paced. */
+  private static final double URGENT_UPPER_RATIO = 0.6;
+
   /**
-   * The same for large entries, whose merges cost far more than a lookup's probes of further runs.
-   * Sweeps write the inverse of the fraction for each flushed byte.
+   * Paced sweeps write this many bytes for each flushed one, which slightly outruns the flushes.
    */
-  private static final double LARGE_ENTRY_UPPER_RATIO = 0.65;
-
-  private static final int MIN_LARGE_ENTRY_BYTES = 512;
-
-  /** At this much above that fraction, sweeps are no longer paced. */
-  private static final double URGENT_EXCESS_RATIO = 0.2;
+  private static final double SWEEP_BYTES_PER_FLUSHED_BYTE = 2.5;
 
   private static final double GARBAGE_RATIO = 0.25;
 
@@ -101,9 +98,8 @@ public final class CompactionPolicy {
             : Math.min(settings.inlineBytes(), byteCount);
   }
 
-  /** Paced sweeps finish a cycle while flushes write the upper levels' fraction of the base. */
-  public void recordFlush(RunInventory inventory, long byteCount) {
-    creditBytes += (long) (byteCount / getUpperRatio(inventory));
+  public void recordFlush(long byteCount) {
+    creditBytes += (long) (SWEEP_BYTES_PER_FLUSHED_BYTE * byteCount);
   }
 
   public void recordStoring(boolean isStoring, long nowNanos) {
@@ -170,7 +166,7 @@ public final class CompactionPolicy {
     if (computeSweepDebtBytes(inventory) <= baseBytes + settings.sweepBytes()) {
       for (int level = LEVEL_COUNT - 1; level >= FLUSH_LEVEL; level--) {
         // Sweeps soon consume a level that is large, so it is merged only to bound the reads.
-        int factor = inventory.sumLevelBytes(level) > getUpperRatio(inventory) * baseBytes ? 2 : 1;
+        int factor = inventory.sumLevelBytes(level) > UPPER_RATIO * baseBytes ? 2 : 1;
         if (inventory.countRuns(level) >= factor * settings.mergeFanIn()) {
           return Optional.of(
               new CompactionPlan(
@@ -213,10 +209,7 @@ public final class CompactionPolicy {
 
   private long computeSweepDebtBytes(RunInventory inventory) {
     return Math.max(
-        0,
-        inventory.sumUpperBytes()
-            - (long)
-                ((getUpperRatio(inventory) + URGENT_EXCESS_RATIO) * inventory.estimateBaseBytes()));
+        0, inventory.sumUpperBytes() - (long) (URGENT_UPPER_RATIO * inventory.estimateBaseBytes()));
   }
 
   private boolean isSweepDue(
@@ -241,17 +234,11 @@ public final class CompactionPolicy {
       return true;
     }
     boolean isIdleSweepDue = nowNanos - sweepEndNanos >= idleNanos || isFlushStalled;
-    if (inventory.sumUpperBytes() > getUpperRatio(inventory) * baseBytes
+    if (inventory.sumUpperBytes() > UPPER_RATIO * baseBytes
         && (isIdleSweepDue || creditBytes >= Math.min(sweepBytes, baseBytes))) {
       return true;
     }
     return hasGarbage(inventory, expiryTimes, isShrinking || isIdleSweepDue);
-  }
-
-  private static double getUpperRatio(RunInventory inventory) {
-    return inventory.computeMeanEntryBytes() >= MIN_LARGE_ENTRY_BYTES
-        ? LARGE_ENTRY_UPPER_RATIO
-        : UPPER_RATIO;
   }
 
   private static boolean hasGarbage(

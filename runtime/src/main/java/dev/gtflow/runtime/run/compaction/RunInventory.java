@@ -43,18 +43,6 @@ public record RunInventory(TaskId task, List<RunReference> references) {
     return indexes;
   }
 
-  long computeMeanEntryBytes() {
-    long byteCount = 0;
-    long recordCount = 0;
-    for (RunReference reference : references) {
-      for (ColumnSummary column : reference.run().getDescriptor().columns()) {
-        byteCount += column.byteCount();
-        recordCount += column.putCount() + column.deletionCount();
-      }
-    }
-    return byteCount / Math.max(1, recordCount);
-  }
-
   int countRuns(int level) {
     return RunReference.listRuns(listLevel(level)).size();
   }
