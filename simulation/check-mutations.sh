@@ -75,7 +75,7 @@ check_mutation relay_resends_stored_records OpenRequests \
   'Math.max(start.value(), storedEnd)' 'start.value()'
 check_mutation relay_forwards_before_durable RelayOutbox \
   'Runnable finishEmptyRequests =' 'forwardBatches.run(); Runnable finishEmptyRequests ='
-check_mutation relay_answers_before_durable RelayBuffer \
+check_mutation relay_answers_before_durable RelayAdmission \
   'Cancellable wait =' 'action.run(); Cancellable wait ='
 check_mutation sink_exposes_before_durable SinkPartition \
   'return new CheckpointSection(' 'commitRecords(endOffset, rolledOffset); if (true) return new CheckpointSection(FORMAT.encode(section)); return new CheckpointSection('

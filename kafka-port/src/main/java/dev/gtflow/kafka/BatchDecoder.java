@@ -10,7 +10,6 @@ import dev.gtflow.protocol.wire.RecordCursor;
 import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.server.relay.KafkaBatch;
 import java.io.IOException;
-import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.Optional;
@@ -80,10 +79,10 @@ final class BatchDecoder {
           (int) checksum.getValue(),
           Bytes.wrap(output.toBytes().toArray()),
           /* isOldest= */ false);
-    } catch (IOException
-        | BufferUnderflowException
-        | IndexOutOfBoundsException
-        | IllegalArgumentException e) {
+    } catch (ApiException e) {
+      throw e;
+    } catch (IOException | RuntimeException e) {
+      // Kafka's LZ4 stream throws even a plain RuntimeException for damaged input.
       throw new InvalidRecordException("the batch is malformed: " + e);
     }
   }

@@ -31,6 +31,9 @@ final class ProduceHandler {
   /** A response follows two checkpoints, so a shorter timeout could never succeed. */
   private static final int MIN_TIMEOUT_MILLIS = 5_000;
 
+  /** Bounds how long one client can delay idle timers after a node has failed. */
+  private static final int MAX_RETRY_MILLIS = 300_000;
+
   /** The memory of a batch's objects here and in its call. */
   private static final int BATCH_OVERHEAD_BYTES = 512;
 
@@ -38,14 +41,28 @@ final class ProduceHandler {
   private static final class Request {
     final ProduceResponseData response = new ProduceResponseData();
     final Consumer<ProduceResponseData> responder;
-    final long deadlineNanos;
+    final long startNanos;
+
+    /** As the client states it. */
+    final int timeoutMillis;
 
     /** Starts at 1, so that the request cannot end while its batches are being added. */
     int openCount = 1;
 
-    Request(Consumer<ProduceResponseData> responder, long deadlineNanos) {
+    Request(Consumer<ProduceResponseData> responder, long startNanos, int timeoutMillis) {
       this.responder = responder;
-      this.deadlineNanos = deadlineNanos;
+      this.startNanos = startNanos;
+      this.timeoutMillis = Math.max(MIN_TIMEOUT_MILLIS, timeoutMillis);
+    }
+
+    boolean hasExpired(long nowNanos) {
+      return nowNanos - startNanos
+          >= MILLISECONDS.toNanos(Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS));
+    }
+
+    /** librdkafka waits for twice the timeout by default, and then needs new metadata. */
+    int computeRetryMillis() {
+      return (int) Math.min(2L * timeoutMillis + MIN_TIMEOUT_MILLIS, MAX_RETRY_MILLIS);
     }
   }
 
@@ -70,10 +87,7 @@ final class ProduceHandler {
       String clientName,
       ProduceRequestData data,
       Consumer<ProduceResponseData> responder) {
-    int timeoutMillis =
-        Math.max(MIN_TIMEOUT_MILLIS, Math.min(data.timeoutMs(), MAX_TIMEOUT_MILLIS));
-    Request request =
-        new Request(responder, port.loop.nowNanos() + MILLISECONDS.toNanos(timeoutMillis));
+    Request request = new Request(responder, port.loop.nowNanos(), data.timeoutMs());
     requests.add(request);
     port.decoder.startRequest();
     for (TopicProduceData topic : data.topicData()) {
@@ -97,7 +111,7 @@ final class ProduceHandler {
 
   /** Ends all requests once one has timed out, since later batches depend on earlier ones. */
   void expireRequests() {
-    if (!requests.isEmpty() && port.loop.nowNanos() >= requests.element().deadlineNanos) {
+    if (!requests.isEmpty() && requests.element().hasExpired(port.loop.nowNanos())) {
       abortRequests(
           "the job has not acknowledged the records yet; \"gtflow status\" has the cause");
     }
@@ -119,7 +133,14 @@ final class ProduceHandler {
     RelayLane lane =
         lanesByRelay.computeIfAbsent(
             topic.selectRelay(partition.index()),
-            relay -> new RelayLane(port, topic, relay, clientName, progressListener));
+            relay ->
+                new RelayLane(
+                    port,
+                    topic,
+                    relay,
+                    clientName,
+                    request.computeRetryMillis(),
+                    progressListener));
     MemoryBudget memory = port.getJobMemory(topic.jobName());
     int byteCount = batch.records().length() + BATCH_OVERHEAD_BYTES;
     if (!memory.tryAcquireBytes(byteCount)) {

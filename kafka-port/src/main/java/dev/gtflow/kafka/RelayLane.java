@@ -65,6 +65,7 @@ final class RelayLane {
   private final Topic topic;
   private final SourcePartition relay;
   private final String producerName;
+  private final int retryMillis;
   private final Runnable progressListener;
   private final List<Entry> queuedEntries = new ArrayList<>();
   private final Set<Call> openCalls = new LinkedHashSet<>();
@@ -81,11 +82,13 @@ final class RelayLane {
       Topic topic,
       SourcePartition relay,
       String producerName,
+      int retryMillis,
       Runnable progressListener) {
     this.port = port;
     this.topic = topic;
     this.relay = relay;
     this.producerName = producerName;
+    this.retryMillis = retryMillis;
     this.progressListener = progressListener;
   }
 
@@ -157,7 +160,7 @@ final class RelayLane {
     port.startCall(
         topic,
         new KafkaRelayRequest(
-            relay, producerName, call.entries.stream().map(Entry::batch).toList()),
+            relay, producerName, retryMillis, call.entries.stream().map(Entry::batch).toList()),
         call.response,
         () -> finishCall(call));
   }

@@ -43,6 +43,7 @@ final class SeedRun {
   private final RunPlan plan;
   private final JobSpec job;
   private final List<Fault> faults;
+  private final Optional<KafkaProducerClient.Journal> kafkaJournal;
   private final Workload workload;
   private final FaultInjector injector;
   private final FaultSchedule schedule;
@@ -56,7 +57,9 @@ final class SeedRun {
     LOG.info("{} runs {}", plan, job);
     simulator.setMaxDiskReadDelay(plan.maxReadDelay());
     recordDrawnFeatures();
-    workload = new Workload(simulator, plan.shape(), new Workload.Options("", job));
+    kafkaJournal =
+        random.nextBoolean() ? Optional.of(new KafkaProducerClient.Journal()) : Optional.empty();
+    workload = new Workload(simulator, plan.shape(), new Workload.Options("", job, kafkaJournal));
     if (random.nextBoolean()) {
       workload.enableReaderGroup();
     }
@@ -145,7 +148,7 @@ final class SeedRun {
         new Workload(
             simulator,
             workload.getCluster().getShape().withMachineCount(random.nextInt(1, 6)),
-            new Workload.Options("restored-", job),
+            new Workload.Options("restored-", job, kafkaJournal),
             Optional.of(backup));
     FaultInjector restoredInjector = new FaultInjector(simulator, restored);
     injectFaults(restoredInjector, RESTORE_FAULTS);

@@ -1,11 +1,13 @@
 package dev.gtflow.simulation;
 
 import dev.gtflow.control.ControlSettings;
+import dev.gtflow.protocol.auth.Authenticator;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.ServerAddress;
 import dev.gtflow.server.Node;
 import dev.gtflow.server.NodeSettings;
@@ -16,6 +18,7 @@ import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -36,6 +39,7 @@ final class SimulatedNode {
   private SimulatedDisk disk;
   private SimulatedProcess process;
   private Node node;
+  private Authenticator authenticator;
   private Duration clockOffset = Duration.ZERO;
   private Predicate<Throwable> isExpectedExit = Exits::isRestartRequest;
   private boolean isHeld;
@@ -88,6 +92,11 @@ final class SimulatedNode {
 
   Node getNode() {
     return node;
+  }
+
+  /** Only the Kafka port uses its configured token, since the network vouches for other clients. */
+  Authenticator getAuthenticator() {
+    return authenticator;
   }
 
   ClusterView getView() {
@@ -216,7 +225,8 @@ final class SimulatedNode {
         Duration.ofHours(Math.floorMod(Objects.hash(address.host(), startCount++), 1000)));
     started.setHaltHandler(cause -> handleExit(started, cause));
     process = started;
-    node = new Node(started, settings, artifactLoader);
+    authenticator = new Authenticator(Map.of(KafkaLink.TOKEN, Permission.PRODUCE));
+    node = new Node(started, settings, artifactLoader, authenticator);
     Futures.onCompletion(
         node.start(hostMarker),
         (unused, failure) -> {

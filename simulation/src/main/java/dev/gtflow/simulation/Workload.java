@@ -40,13 +40,20 @@ final class Workload {
    * How a workload differs from the default.
    *
    * @param hostPrefix distinguishes the clusters of one simulator
+   * @param kafkaJournal if present, the last input is sent through the Kafka port
    */
-  record Options(String hostPrefix, JobSpec job) {}
+  record Options(
+      String hostPrefix, JobSpec job, Optional<KafkaProducerClient.Journal> kafkaJournal) {
+    Options(String hostPrefix, JobSpec job) {
+      this(hostPrefix, job, Optional.empty());
+    }
+  }
 
   private final Simulator simulator;
   private final SimulatedCluster cluster;
   private final Administrator administrator;
   private final JobSpec job;
+  private final Optional<KafkaProducerClient.Journal> kafkaJournal;
   private final JobHistory history;
   private final Backups backups;
   private final MetadataAgreement agreement = new MetadataAgreement();
@@ -58,6 +65,7 @@ final class Workload {
   private @Nullable GroupMembers groupMembers;
   private @Nullable ReaderClient reader;
   private @Nullable HttpProducerClient httpProducer;
+  private Optional<KafkaProducerClient> kafkaProducer = Optional.empty();
   private Duration recordCost = Duration.ZERO;
   private long slowdownEndNanos;
   private long checkCount;
@@ -79,6 +87,7 @@ final class Workload {
       Simulator simulator, ClusterShape shape, Options options, Optional<Backups.Backup> backup) {
     this.simulator = simulator;
     job = options.job();
+    kafkaJournal = options.kafkaJournal();
     cluster =
         new SimulatedCluster(
             simulator,
@@ -309,6 +318,7 @@ final class Workload {
   void stopClients() {
     requireNonNull(httpProducer).stopSending();
     Optional.ofNullable(groupMembers).ifPresent(GroupMembers::stopChanges);
+    kafkaProducer.ifPresent(KafkaProducerClient::stopSending);
     cluster.killClients();
   }
 
@@ -427,7 +437,13 @@ final class Workload {
     }
     httpProducer = new HttpProducerClient(simulator, cluster, inputs.get(0));
     httpProducer.startSending();
-    for (ProducerInput input : inputs.subList(1, inputs.size())) {
+    int lastIndex = inputs.size() - 1;
+    kafkaProducer =
+        kafkaJournal.map(
+            journal -> new KafkaProducerClient(simulator, cluster, inputs.get(lastIndex), journal));
+    kafkaProducer.ifPresent(KafkaProducerClient::startSending);
+    for (ProducerInput input :
+        inputs.subList(1, kafkaProducer.isPresent() ? lastIndex : inputs.size())) {
       producers.add(new ProducerClient(cluster, input, simulator.createRandom(), Optional.empty()));
     }
   }

@@ -7,6 +7,8 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.FormatVersions;
 import dev.gtflow.protocol.wire.WireFormat;
+import dev.gtflow.protocol.wire.WireReader;
+import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.task.TaskComponent;
@@ -18,12 +20,15 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * The nodes that have recently passed HTTP requests to one relay task, and the recent producers of
+ * The nodes that have recently passed requests to one relay task, and the recent producers of
  * those. A request may wait inside such a node, unknown to the relay, so the time in which one
  * cannot reach the relay is no idle time. See journal/idle-timers-behind-broken-links.md.
  */
 final class EntryNodes implements CheckpointParticipant, TaskComponent {
   private static final int FORMAT_VERSION = 1;
+
+  /** Has a second part, which only a relay with Kafka producers writes. */
+  private static final int KAFKA_FORMAT_VERSION = 2;
 
   /** A node or producer without a request for this long is no longer expected to have one. */
   private static final long RECENT_MILLIS = MINUTES.toMillis(10);
@@ -41,6 +46,11 @@ final class EntryNodes implements CheckpointParticipant, TaskComponent {
   private record Section(
       int version, Optional<List<Peer>> nodes, Map<String, Long> millisByProducer) {}
 
+  /** The Kafka clients of {@code node} repeat a request elsewhere within {@code retryMillis}. */
+  private record KafkaNode(Peer node, long retryMillis) {}
+
+  private record KafkaSection(List<KafkaNode> nodes) {}
+
   private record Contact(long millis, long loggedMillis) {}
 
   private static final WireFormat<Section> FORMAT = WireFormat.of(Section.class);
@@ -52,6 +62,7 @@ final class EntryNodes implements CheckpointParticipant, TaskComponent {
   private final Map<String, Contact> contactsByProducer = new LinkedHashMap<>();
 
   private final Map<String, Long> unloggedMillisByProducer = new LinkedHashMap<>();
+  private final Map<Peer, KafkaNode> kafkaNodes = new LinkedHashMap<>();
   private long checkMillis;
   private boolean hasChangedNodes;
   private boolean isSnapshotComplete = true;
@@ -79,6 +90,16 @@ final class EntryNodes implements CheckpointParticipant, TaskComponent {
     }
   }
 
+  /** A Kafka client has no name of its own, and need not return to this relay after a failure. */
+  void recordKafkaRequest(Peer node, long retryMillis) {
+    hasChangedNodes |= requestMillisByNode.put(node, clock.getSteadyMillis()) == null;
+    KafkaNode known = kafkaNodes.get(node);
+    if (known == null || known.retryMillis < retryMillis) {
+      kafkaNodes.put(node, new KafkaNode(node, retryMillis));
+      hasChangedNodes = true;
+    }
+  }
+
   List<Peer> listNodes() {
     return List.copyOf(requestMillisByNode.keySet());
   }
@@ -89,7 +110,7 @@ final class EntryNodes implements CheckpointParticipant, TaskComponent {
     stallCause = Optional.empty();
     for (Peer node : listNodes()) {
       Status status = statuses.getOrDefault(node, new Status.Reachable());
-      Optional<String> cause = describeWait(status);
+      Optional<String> cause = describeWait(node, status);
       stallCause = stallCause.or(() -> cause);
       boolean isInUse =
           status instanceof Status.Reachable
@@ -97,6 +118,7 @@ final class EntryNodes implements CheckpointParticipant, TaskComponent {
                   < RECENT_MILLIS;
       if (cause.isEmpty() && !isInUse) {
         requestMillisByNode.remove(node);
+        kafkaNodes.remove(node);
         hasChangedNodes = true;
       }
     }
@@ -122,22 +144,38 @@ final class EntryNodes implements CheckpointParticipant, TaskComponent {
     }
     Optional<List<Peer>> nodes =
         hasChangedNodes || !isSnapshotComplete ? Optional.of(listNodes()) : Optional.empty();
-    Bytes section = FORMAT.encode(new Section(FORMAT_VERSION, nodes, unloggedMillisByProducer));
+    boolean hasKafkaPart = nodes.isPresent() && !kafkaNodes.isEmpty();
+    int version = hasKafkaPart ? KAFKA_FORMAT_VERSION : FORMAT_VERSION;
+    WireWriter section = new WireWriter();
+    FORMAT.write(section, new Section(version, nodes, unloggedMillisByProducer));
+    if (hasKafkaPart) {
+      WireFormat.of(KafkaSection.class)
+          .write(section, new KafkaSection(List.copyOf(kafkaNodes.values())));
+    }
     unloggedMillisByProducer.clear();
     hasChangedNodes = false;
     isSnapshotComplete = true;
-    return new CheckpointSection(section);
+    return new CheckpointSection(section.toBytes());
   }
 
   @Override
   public void restoreSection(Bytes encoded) {
-    Section section = FORMAT.decode(encoded);
-    FormatVersions.requireVersion("a relay's entry nodes", section.version, FORMAT_VERSION);
+    WireReader reader = new WireReader(encoded);
+    Section section = FORMAT.read(reader);
+    FormatVersions.requireVersion(
+        "a relay's entry nodes", section.version, FORMAT_VERSION, KAFKA_FORMAT_VERSION);
     section.nodes.ifPresent(
         nodes -> {
           requestMillisByNode.clear();
+          kafkaNodes.clear();
           nodes.forEach(node -> requestMillisByNode.put(node, clock.getSteadyMillis()));
         });
+    if (section.version == KAFKA_FORMAT_VERSION) {
+      WireFormat.of(KafkaSection.class)
+          .read(reader)
+          .nodes
+          .forEach(each -> kafkaNodes.put(each.node, each));
+    }
     section.millisByProducer.forEach(
         (name, millis) -> {
           contactsByProducer.remove(name);
@@ -155,13 +193,19 @@ final class EntryNodes implements CheckpointParticipant, TaskComponent {
     return isSnapshotComplete;
   }
 
-  private Optional<String> describeWait(Status status) {
+  private Optional<String> describeWait(Peer node, Status status) {
     if (status instanceof Status.Unreachable unreachable) {
       return Optional.of(
           "idle timers wait for node %s, which accepts HTTP requests and does not answer this node; repair their link, or stop it"
               .formatted(unreachable.nodeId()));
     }
     if (status instanceof Status.Silent silent) {
+      KafkaNode kafka = kafkaNodes.get(node);
+      if (kafka != null && clock.getSteadyMillis() - silent.sinceMillis() < kafka.retryMillis) {
+        return Optional.of(
+            "idle timers wait up to %d s for the Kafka clients of node %s, which is down"
+                .formatted(kafka.retryMillis / 1000, silent.nodeId()));
+      }
       return findUnheardProducer(silent.sinceMillis())
           .map(
               name ->

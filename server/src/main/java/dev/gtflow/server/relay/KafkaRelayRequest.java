@@ -13,10 +13,12 @@ import java.util.concurrent.CompletableFuture;
  * Passes batches from one Kafka connection to the relay task of their topic partitions.
  *
  * @param producerName names the client in the status
+ * @param retryMillis how long the client may take to leave a node that has stopped answering
  */
 @MessageType(id = 431)
 public record KafkaRelayRequest(
-    SourcePartition partition, String producerName, List<KafkaBatch> batches) implements Message {
+    SourcePartition partition, String producerName, int retryMillis, List<KafkaBatch> batches)
+    implements Message {
   /** What became of a batch. A refusal stores nothing. */
   public enum Outcome {
     /** The source's tasks have checkpointed its records, and all earlier ones of its stream. */

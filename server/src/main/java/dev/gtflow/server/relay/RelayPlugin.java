@@ -9,7 +9,6 @@ import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.ingest.SourcePartition;
 import dev.gtflow.protocol.metrics.Metrics;
-import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.rpc.Messenger;
@@ -24,6 +23,7 @@ import dev.gtflow.runtime.task.TaskContext;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Runs the relay tasks, which partition records on behalf of HTTP and Kafka producers. */
@@ -84,9 +84,10 @@ public final class RelayPlugin implements TaskPlugin {
         (sender, request) ->
             callRelay(
                 router,
-                sender,
                 request.partition(),
-                request.producerId(),
+                nodes ->
+                    nodes.recordRequest(
+                        sender, request.partition().sourceName() + "/" + request.producerId()),
                 source -> source.http().handleRequest(request)));
     messenger.serve(
         KafkaRelayRequest.class,
@@ -94,21 +95,17 @@ public final class RelayPlugin implements TaskPlugin {
         (sender, request) ->
             callRelay(
                 router,
-                sender,
                 request.partition(),
-                request.producerName(),
+                nodes -> nodes.recordKafkaRequest(sender, request.retryMillis()),
                 source -> source.kafka().handleRequest(request)));
   }
 
   private static <R> CompletableFuture<R> callRelay(
       TaskRouter router,
-      Peer sender,
       SourcePartition partition,
-      String producerName,
+      Consumer<EntryNodes> recorder,
       Function<SourceRelay, CompletableFuture<R>> handler) {
-    String qualifiedName = partition.sourceName() + "/" + producerName;
-    router.execute(
-        partition.task(), EntryNodes.class, nodes -> nodes.recordRequest(sender, qualifiedName));
+    router.execute(partition.task(), EntryNodes.class, recorder);
     return router.call(
         partition.task(), Relay.class, relay -> handler.apply(relay.getSource(partition)));
   }
