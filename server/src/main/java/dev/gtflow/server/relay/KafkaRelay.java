@@ -8,6 +8,8 @@ import dev.gtflow.server.relay.KafkaRelayRequest.Response;
 import dev.gtflow.server.relay.RelayAdmission.Call;
 import dev.gtflow.server.relay.RelayAdmission.Part;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +24,15 @@ import java.util.concurrent.CompletableFuture;
 final class KafkaRelay {
   /** No HTTP producer id contains U+FFFD. */
   private static final String STREAM_ID_PREFIX = "\uFFFD";
+
+  /** Consecutive batches of one stream, and their {@code indexes} in the request. */
+  private record Run(String streamId, List<KafkaBatch> batches, List<Integer> indexes) {
+    boolean isContinuedBy(KafkaBatch batch) {
+      KafkaBatch last = batches.get(batches.size() - 1);
+      return batch.epoch() == last.epoch()
+          && batch.sequence() == (long) last.sequence() + last.recordCount();
+    }
+  }
 
   private final TaskContext context;
   private final KafkaStreamTable streams;
@@ -43,28 +54,59 @@ final class KafkaRelay {
   }
 
   CompletableFuture<Response> handleRequest(KafkaRelayRequest request) {
-    List<Part> parts = new ArrayList<>(request.batches().size());
-    for (KafkaBatch batch : request.batches()) {
-      parts.add(new Part(formatStreamId(batch.stream()), batch.sequence(), batch.records()));
+    List<Run> runs = groupBatches(request.batches());
+    List<Part> parts = new ArrayList<>(runs.size());
+    for (Run run : runs) {
+      parts.add(
+          new Part(
+              run.streamId(),
+              run.batches().get(0).sequence(),
+              run.batches().stream().map(KafkaBatch::records).toList()));
     }
     return admission.submitCall(
         request.producerName(),
         parts,
-        (call, records) -> serveCall(call, request.batches(), parts, records));
+        (call, records) -> serveCall(call, request.batches().size(), runs, records));
+  }
+
+  /** A run ends at the wrap, so that unkeyed records get the same routing hash in any run. */
+  private static List<Run> groupBatches(List<KafkaBatch> batches) {
+    List<Run> runs = new ArrayList<>();
+    Map<StreamKey, Run> lastRunsByStream = new HashMap<>();
+    for (int index = 0; index < batches.size(); index++) {
+      KafkaBatch batch = batches.get(index);
+      Run run = lastRunsByStream.get(batch.stream());
+      if (run == null || !run.isContinuedBy(batch)) {
+        run = new Run(formatStreamId(batch.stream()), new ArrayList<>(), new ArrayList<>());
+        runs.add(run);
+        lastRunsByStream.put(batch.stream(), run);
+      }
+      run.batches().add(batch);
+      run.indexes().add(index);
+    }
+    return runs;
   }
 
   private void serveCall(
-      Call<Response> call, List<KafkaBatch> batches, List<Part> parts, List<RecordBuffer> records) {
-    List<Outcome> outcomes = new ArrayList<>(batches.size());
+      Call<Response> call, int batchCount, List<Run> runs, List<RecordBuffer> records) {
+    List<Outcome> outcomes = new ArrayList<>(Collections.nCopies(batchCount, Outcome.STORED));
     Map<String, Long> endNumbersByStreamId = new LinkedHashMap<>();
-    for (int index = 0; index < batches.size(); index++) {
-      String streamId = parts.get(index).producerId();
-      RecordBuffer buffer = records.get(index);
-      Outcome outcome = admitBatch(streamId, batches.get(index), buffer);
-      outcomes.add(outcome);
-      if (outcome == Outcome.STORED) {
-        endNumbersByStreamId.merge(
-            streamId, buffer.getSequence(buffer.getRecordCount()), Math::max);
+    for (int runIndex = 0; runIndex < runs.size(); runIndex++) {
+      Run run = runs.get(runIndex);
+      RecordBuffer runRecords = records.get(runIndex);
+      if (tryAppendRun(run, runRecords)) {
+        endNumbersByStreamId.put(run.streamId(), getEndNumber(runRecords));
+        continue;
+      }
+      for (int index = 0; index < run.batches().size(); index++) {
+        KafkaBatch batch = run.batches().get(index);
+        RecordBuffer buffer =
+            outbox.routeRecords(run.streamId(), batch.sequence(), List.of(batch.records()));
+        Outcome outcome = admitBatch(run.streamId(), batch, buffer);
+        outcomes.set(run.indexes().get(index), outcome);
+        if (outcome == Outcome.STORED) {
+          endNumbersByStreamId.merge(run.streamId(), getEndNumber(buffer), Math::max);
+        }
       }
     }
     call.flushIfBulk();
@@ -87,6 +129,31 @@ final class KafkaRelay {
     } else {
       action.run();
     }
+  }
+
+  /**
+   * The usual case: new records follow stored or queued ones, and make one request of the outbox.
+   */
+  private boolean tryAppendRun(Run run, RecordBuffer records) {
+    KafkaBatch first = run.batches().get(0);
+    KafkaStream stream = streams.findStream(first.stream()).orElse(null);
+    if (stream == null
+        || stream.epoch() != first.epoch()
+        || stream.computeNumber(first) != stream.endNumber()
+        || requests.findMissingRecords(run.streamId()).isPresent()) {
+      return false;
+    }
+    records.setFirstSequence(stream.endNumber());
+    outbox.addRecords(run.streamId(), records, stream.endNumber());
+    for (KafkaBatch batch : run.batches()) {
+      stream = stream.appendBatch(batch);
+    }
+    streams.putStream(first.stream(), stream);
+    return true;
+  }
+
+  private static long getEndNumber(RecordBuffer records) {
+    return records.getSequence(records.getRecordCount());
   }
 
   /** Unless it refuses the batch, it numbers {@code records} and adds those that are not stored. */

@@ -37,7 +37,7 @@ final class RelayAdmission {
   private static final long MAX_QUEUE_BYTES = 32 << 20;
 
   /** Length-prefixed records of one producer, of which the first has {@code sequence}. */
-  record Part(String producerId, long sequence, Bytes records) {}
+  record Part(String producerId, long sequence, List<Bytes> records) {}
 
   /** One request, until its response is complete. */
   final class Call<R> {
@@ -50,7 +50,7 @@ final class RelayAdmission {
     private Call(List<Part> parts, BiConsumer<Call<R>, List<RecordBuffer>> handler) {
       this.parts = parts;
       this.handler = handler;
-      byteCount = parts.stream().mapToInt(part -> part.records().length()).sum();
+      byteCount = parts.stream().mapToInt(part -> (int) Bytes.sumLengths(part.records())).sum();
     }
 
     /** Call it after adding the records. Latency limits the rate of a client with a backlog. */

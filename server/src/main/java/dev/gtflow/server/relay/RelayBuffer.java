@@ -48,7 +48,9 @@ final class RelayBuffer {
     NumberedRecords body = request.body();
     return admission.submitCall(
         request.producerId(),
-        List.of(new RelayAdmission.Part(request.producerId(), body.sequence(), body.records())),
+        List.of(
+            new RelayAdmission.Part(
+                request.producerId(), body.sequence(), List.of(body.records()))),
         (call, records) -> serveCall(request, call, records.get(0)));
   }
 
