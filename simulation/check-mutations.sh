@@ -6,7 +6,7 @@ set -euo pipefail
 
 seed_count=${2:-2000}
 thread_count=${3:-$(nproc)}
-source_directories=(api/src/main client/src/main runtime/src/main server/src/main protocol/src/main storage/src/main)
+source_directories=(kafka-port/src/main api/src/main client/src/main runtime/src/main server/src/main protocol/src/main storage/src/main)
 options=(--jobs CHANNEL_TYPES)
 # Compiles only the mutated class. A seed counts only if it passes without that class.
 run_seeds() {
@@ -73,6 +73,18 @@ check_mutation relay_ignores_lost_records OpenRequests \
   'if (!lost.isEmpty())' 'if (false)'
 check_mutation relay_resends_stored_records OpenRequests \
   'Math.max(start.value(), storedEnd)' 'start.value()'
+check_mutation kafka_accepts_gap KafkaStream \
+  'number == endNumber ? Outcome.STORED : Outcome.GAP' 'Outcome.STORED'
+check_mutation kafka_sequence_does_not_wrap KafkaBatch \
+  '((sequence - base) << 1) >> 1' 'sequence - base'
+check_mutation kafka_epoch_does_not_fence KafkaRelay \
+  'batch.epoch() < stream.epoch()' 'false'
+check_mutation kafka_continues_unknown_stream_anywhere KafkaRelay \
+  'batch.sequence() != 0 && !batch.isOldest()' 'false'
+check_mutation kafka_streams_are_not_logged KafkaStreamTable \
+  'return !changedKeys.isEmpty();' 'return false;'
+check_mutation kafka_gap_is_final_at_once RelayLane \
+  '} else if (batch.isOldest()) {' '} else if (true) {'
 check_mutation relay_forwards_before_durable RelayOutbox \
   'Runnable finishEmptyRequests =' 'forwardBatches.run(); Runnable finishEmptyRequests ='
 check_mutation relay_answers_before_durable RelayAdmission \

@@ -38,6 +38,12 @@
     </dependency>
     <dependency>
       <groupId>dev.gtflow</groupId>
+      <artifactId>gtflow-kafka-port</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.gtflow</groupId>
       <artifactId>gtflow-cli</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -78,6 +78,7 @@
         <artifactId>maven-shade-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
+          <createDependencyReducedPom>false</createDependencyReducedPom>
           <outputFile>${project.build.directory}/invoicing.jar</outputFile>
           <artifactSet>
             <includes>

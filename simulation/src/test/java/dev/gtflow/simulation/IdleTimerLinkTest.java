@@ -22,7 +22,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -145,6 +151,36 @@ class IdleTimerLinkTest {
     simulator.runFor(Duration.ofSeconds(20));
     assertThat(job.readSink("out", Codecs.LONG)).hasSize(GATEWAY_COUNT).containsOnly(1L);
     assertThat(job.getSummary().stallCause()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aWindowStaysOpenUntilTheKafkaClientOfALostNodeHasTimedOut(int entryIndex) {
+    produceLine(entryIndex, 0);
+    getProcess(entryIndex).losePower();
+    simulator.runFor(Duration.ofSeconds(60));
+    produceLine((entryIndex + 1) % 3, 1);
+    simulator.runFor(Duration.ofSeconds(30));
+
+    assertThat(job.readSink("out", Codecs.LONG)).containsExactly(2L);
+  }
+
+  private void produceLine(int nodeIndex, int sequence) {
+    RandomGenerator random = simulator.createRandom();
+    KafkaLink.Port port = KafkaLink.Port.start(job.getCluster().getNodes().get(nodeIndex), random);
+    byte[] line = {'k'};
+    MemoryRecords batch =
+        MemoryRecords.withIdempotentRecords(
+            Compression.NONE, 1, (short) 0, sequence, new SimpleRecord(line, line));
+    CompletableFuture<AbstractResponse> response = new CompletableFuture<>();
+    new KafkaLink(simulator, port, random, KafkaLink.TOKEN)
+        .sendRequest(
+            KafkaLink.createProduceRequest("job.in", Map.of(0, batch)).setTimeoutMs(30_000),
+            KafkaLink.PRODUCE_VERSION,
+            response::complete,
+            () -> {});
+    assertThat(simulator.await(response, DeployedJob.TIMEOUT).errorCounts())
+        .containsOnlyKeys(Errors.NONE);
   }
 
   /** Each gateway has one key. */

@@ -31,12 +31,20 @@ public final class WordCountCluster implements AutoCloseable {
   }
 
   public WordCountCluster(Path directory, int nodeCount) throws IOException {
+    this(directory, nodeCount, /* servesKafka= */ false);
+  }
+
+  public WordCountCluster(Path directory, int nodeCount, boolean servesKafka) throws IOException {
     this.directory = directory;
     cluster =
         LocalCluster.create(
             directory.resolve("cluster"),
             ClusterLayout.withFreePorts(nodeCount, nodeCount),
-            Map.of(LocalCluster.JVM_OPTIONS, "-XX:TieredStopAtLevel=1"));
+            Map.of(
+                LocalCluster.JVM_OPTIONS,
+                "-XX:TieredStopAtLevel=1",
+                "kafka.enabled",
+                Boolean.toString(servesKafka)));
   }
 
   /** Returns the lines of one round: every word once. */
@@ -56,6 +64,20 @@ public final class WordCountCluster implements AutoCloseable {
   /** Runs a gtflow command with space-separated arguments, and returns all that it prints. */
   public String runCommand(String arguments) throws IOException, InterruptedException {
     return startConnector(Main.class, arguments).awaitExit(0);
+  }
+
+  /** Returns the settings of a client of the nodes' own Kafka ports. */
+  public Map<String, Object> createKafkaConfig() throws IOException {
+    return Map.of(
+        "bootstrap.servers",
+        cluster.getNodes().stream().map(node -> "127.0.0.1:" + node.kafkaPort()).toList(),
+        "security.protocol",
+        "SASL_PLAINTEXT",
+        "sasl.mechanism",
+        "PLAIN",
+        "sasl.jaas.config",
+        "org.apache.kafka.common.security.plain.PlainLoginModule required username=any password=\"%s\";"
+            .formatted(ClientConfig.load(cluster.getClientConfigFile()).token()));
   }
 
   public RetryingHttpClient createHttpClient() throws IOException {

@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumWriter;
@@ -64,35 +65,20 @@ class BinaryInvoicingTest {
             .all()
             .get();
       }
-      writePositions(broker, 0, 35);
-      writePurchases(broker);
-      cluster.startNodes();
-      cluster.deployJar(
-          "examples/invoicing/target/invoicing.jar",
-          "--name=words",
-          "--param=telemetryPartitions=4",
-          "--param=fuelPartitions=1",
-          "--param=tollService=" + tolls.getAddress());
-      cluster.runCommand(
-          "send words tariffs " + Files.writeString(directory.resolve("t"), TARIFFS));
+      writePositions(broker.createClientConfig(), "", 0, 35);
+      writePurchases(broker.createClientConfig(), "");
+      deployJob(cluster, tolls, directory);
       startConnector(cluster, broker, "fuel").awaitExit(0);
       ChildProcess connector = startConnector(cluster, broker, "telemetry");
       assertThat(tolls.tryAwaitRequests(10 * TRUCK_COUNT)).isTrue();
       cluster.restartNode();
       connector.awaitExit(0);
-      cluster.runCommand("flush words");
-
-      // A truck's first position of January has no leg.
-      assertThat(cluster.runCommand("read words invoices").lines())
-          .containsExactlyInAnyOrderElementsOf(
-              listInvoices("2027-01-01", 31 * POSITIONS_PER_DAY - 1, 150, 50));
-      assertThat(cluster.runCommand("read words telemetry-dead-letters").lines()).hasSize(1);
-      assertThat(cluster.runCommand("read words fuel-dead-letters").lines()).hasSize(1);
+      assertJanuaryInvoices(cluster);
 
       try (Admin admin = Admin.create(broker.createClientConfig())) {
         admin.createPartitions(Map.of("telemetry", NewPartitions.increaseTo(5))).all().get();
       }
-      writePositions(broker, 35, 63);
+      writePositions(broker.createClientConfig(), "", 35, 63);
       assertThat(startConnector(cluster, broker, "telemetry").awaitExit(1))
           .contains("the topic has 5 partitions, but the source declares 4");
       cluster.executeCommand(
@@ -107,7 +93,7 @@ class BinaryInvoicingTest {
           .hasSize(2 * CUSTOMER_COUNT)
           .containsAll(listInvoices("2027-02-01", 28 * POSITIONS_PER_DAY, 0, 0));
 
-      try (KafkaProducer<String, byte[]> producer = createProducer(broker)) {
+      try (KafkaProducer<String, byte[]> producer = createProducer(broker.createClientConfig())) {
         for (int partition = 0; partition < 5; partition++) {
           producer.send(createEndMark("telemetry", partition));
         }
@@ -117,6 +103,48 @@ class BinaryInvoicingTest {
       assertThat(cluster.runCommand("read words telemetry-late")).isEmpty();
       assertThat(tolls.getLegCount()).isEqualTo(TRUCK_COUNT * (63 * POSITIONS_PER_DAY - 1));
     }
+  }
+
+  @Test
+  @Tag("slow")
+  void billsExactlyThroughAKillWithoutABroker(@TempDir Path directory) throws Exception {
+    try (WordCountCluster cluster = new WordCountCluster(directory, 3, /* servesKafka= */ true);
+        MockTollService tolls = new MockTollService()) {
+      deployJob(cluster, tolls, directory);
+      Map<String, Object> config = cluster.createKafkaConfig();
+      writePurchases(config, "words.");
+      CompletableFuture<Void> positions =
+          CompletableFuture.runAsync(() -> writePositions(config, "words.", 0, 35));
+      assertThat(tolls.tryAwaitRequests(10 * TRUCK_COUNT)).isTrue();
+      cluster.restartNode();
+      positions.join();
+
+      assertJanuaryInvoices(cluster);
+    }
+  }
+
+  private static void deployJob(WordCountCluster cluster, MockTollService tolls, Path directory)
+      throws Exception {
+    cluster.startNodes();
+    cluster.deployJar(
+        "examples/invoicing/target/invoicing.jar",
+        "--name=words",
+        "--param=telemetryPartitions=4",
+        "--param=fuelPartitions=1",
+        "--param=verifyFuel=true",
+        "--param=tollService=" + tolls.getAddress());
+    cluster.runCommand("send words tariffs " + Files.writeString(directory.resolve("t"), TARIFFS));
+  }
+
+  private static void assertJanuaryInvoices(WordCountCluster cluster) throws Exception {
+    cluster.runCommand("flush words");
+
+    // A truck's first position of January has no leg.
+    assertThat(cluster.runCommand("read words invoices").lines())
+        .containsExactlyInAnyOrderElementsOf(
+            listInvoices("2027-01-01", 31 * POSITIONS_PER_DAY - 1, 150, 50));
+    assertThat(cluster.runCommand("read words telemetry-dead-letters").lines()).hasSize(1);
+    assertThat(cluster.runCommand("read words fuel-dead-letters").lines()).hasSize(1);
   }
 
   /** Each leg has 10 km, at 0.30 and a toll of 0.10 for each. The amounts are for one truck. */
@@ -142,9 +170,10 @@ class BinaryInvoicingTest {
             .formatted(topic, broker.getAddress()));
   }
 
-  private static void writePositions(KafkaBroker broker, int fromDay, int toDay) {
-    try (KafkaProducer<String, byte[]> producer = createProducer(broker)) {
-      producer.send(new ProducerRecord<>("telemetry", "t0", new byte[] {-1}));
+  private static void writePositions(
+      Map<String, Object> config, String topicPrefix, int fromDay, int toDay) {
+    try (KafkaProducer<String, byte[]> producer = createProducer(config)) {
+      producer.send(new ProducerRecord<>(topicPrefix + "telemetry", "t0", new byte[] {-1}));
       for (int index = fromDay * POSITIONS_PER_DAY; index < toDay * POSITIONS_PER_DAY; index++) {
         for (int truck = 0; truck < TRUCK_COUNT; truck++) {
           PositionReport report =
@@ -154,15 +183,17 @@ class BinaryInvoicingTest {
                   .setTimeMillis(JANUARY.plus(INTERVAL.multipliedBy(index)).toEpochMilli())
                   .setOdometerMeters(10_000L * index)
                   .build();
-          producer.send(new ProducerRecord<>("telemetry", "t" + truck, report.toByteArray()));
+          producer.send(
+              new ProducerRecord<>(topicPrefix + "telemetry", "t" + truck, report.toByteArray()));
         }
       }
     }
   }
 
   /** Each truck pays 100 at 10 minutes after a position, and 50 at 11 minutes after one. */
-  private static void writePurchases(KafkaBroker broker) throws IOException {
-    try (KafkaProducer<String, byte[]> producer = createProducer(broker);
+  private static void writePurchases(Map<String, Object> config, String topicPrefix)
+      throws IOException {
+    try (KafkaProducer<String, byte[]> producer = createProducer(config);
         InputStream schemaText = InvoicingJob.class.getResourceAsStream("purchase.avsc")) {
       Schema schema = new Schema.Parser().parse(schemaText);
       for (int index = 0; index < 2 * TRUCK_COUNT; index++) {
@@ -180,11 +211,12 @@ class BinaryInvoicingTest {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         new GenericDatumWriter<>(schema)
             .write(purchase, EncoderFactory.get().directBinaryEncoder(bytes, null));
-        producer.send(new ProducerRecord<>("fuel", "t" + truck, bytes.toByteArray()));
+        producer.send(new ProducerRecord<>(topicPrefix + "fuel", "t" + truck, bytes.toByteArray()));
       }
       // This value starts a string of 2 billion bytes.
-      producer.send(new ProducerRecord<>("fuel", "t0", new byte[] {-128, -48, -84, -13, 14}));
-      producer.send(createEndMark("fuel", 0));
+      producer.send(
+          new ProducerRecord<>(topicPrefix + "fuel", "t0", new byte[] {-128, -48, -84, -13, 14}));
+      producer.send(createEndMark(topicPrefix + "fuel", 0));
     }
   }
 
@@ -193,8 +225,7 @@ class BinaryInvoicingTest {
         topic, partition, BinaryRecord.MARK_KEY, "infinity".getBytes(UTF_8));
   }
 
-  private static KafkaProducer<String, byte[]> createProducer(KafkaBroker broker) {
-    return new KafkaProducer<>(
-        broker.createClientConfig(), new StringSerializer(), new ByteArraySerializer());
+  private static KafkaProducer<String, byte[]> createProducer(Map<String, Object> config) {
+    return new KafkaProducer<>(config, new StringSerializer(), new ByteArraySerializer());
   }
 }

@@ -33,7 +33,8 @@ class InvoicingTest {
       broker.awaitStart();
       writeTopic(broker.createClientConfig(), "input", List.of(telemetry));
       cluster.startNodes();
-      cluster.deployJar("examples/invoicing/target/invoicing.jar", "--name=words");
+      cluster.deployJar(
+          "examples/invoicing/target/invoicing.jar", "--name=words", "--param=verifyFuel=true");
       cluster
           .startConnector(
               KafkaMain.class,

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.UUID;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumReader;
@@ -43,7 +44,7 @@ final class BinaryDecoders {
     return new Purchase(
         record.get("issuer").toString(),
         UUID.fromString(record.get("id").toString()),
-        record.get("truck").toString(),
+        Optional.of(record.get("truck").toString()),
         record.get("customer").toString(),
         Instant.ofEpochMilli((Long) record.get("time")),
         BigDecimal.valueOf((Long) record.get("cents"), 2));

@@ -43,7 +43,12 @@ public final class InvoicingJob implements Job {
       BigDecimal odometerKm) {}
 
   record Purchase(
-      String issuer, UUID id, String truck, String customer, Instant time, BigDecimal amount) {}
+      String issuer,
+      UUID id,
+      Optional<String> truck,
+      String customer,
+      Instant time,
+      BigDecimal amount) {}
 
   record Tariff(String publisher, String zone, Instant validFrom, BigDecimal pricePerKm) {}
 
@@ -66,7 +71,10 @@ public final class InvoicingJob implements Job {
     }
   }
 
-  /** {@code unverifiedFuel} is the part of the amount that was paid while the truck was silent. */
+  /**
+   * With {@code verifyFuel}, {@code unverifiedFuel} is the part of the amount that was paid while
+   * the truck was silent or unknown.
+   */
   record Invoice(
       String customer,
       LocalDate month,
@@ -108,17 +116,21 @@ public final class InvoicingJob implements Job {
             .keyBy(CUSTOMER, Purchase::customer)
             .deduplicate("unique", Codecs.UUID, Purchase::id, Duration.ofDays(7));
     var fuelCharges = uniquePurchases.map("fuel-charges", CHARGES, InvoicingJob::pricePurchase);
-    var unverifiedFuel =
-        uniquePurchases
-            .keyBy(TRUCK, Purchase::truck)
-            .leftJoinInterval(
-                "locate",
-                positionsByTruck,
-                TEN_MINUTES,
-                TEN_MINUTES,
-                CHARGES,
-                InvoicingJob::verifyPurchase);
-    var charges = distanceCharges.merge(fuelCharges).merge(unverifiedFuel);
+    var charges = distanceCharges.merge(fuelCharges);
+    // The join needs marks 10 minutes past a month's end, so it is optional.
+    if (parameters.getBoolean("verifyFuel", false)) {
+      var unverifiedFuel =
+          uniquePurchases
+              .keyBy(TRUCK, purchase -> purchase.truck().orElse(""))
+              .leftJoinInterval(
+                  "locate",
+                  positionsByTruck,
+                  TEN_MINUTES,
+                  TEN_MINUTES,
+                  CHARGES,
+                  InvoicingJob::verifyPurchase);
+      charges = charges.merge(unverifiedFuel);
+    }
     String tollAddress = parameters.getString("tollService", "");
     if (!tollAddress.isEmpty()) {
       charges = charges.merge(addTolls(legs, new TollService(URI.create(tollAddress))));

@@ -9,6 +9,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class InvoicingJobTest {
@@ -16,6 +17,7 @@ class InvoicingJobTest {
   void billsJanuaryOnceEverySourceIsComplete() {
     JobTester.forEachSeed(
         new InvoicingJob(),
+        Map.of("verifyFuel", "true"),
         tester -> {
           sendFile(tester, "telemetry");
           sendFile(tester, "fuel");
@@ -34,6 +36,30 @@ class InvoicingJobTest {
           assertThat(tester.readSink("telemetry-late", InvoicingJob.Position.class))
               .extracting(InvoicingJob.Position::odometerKm)
               .containsExactly(new BigDecimal("1270.0"));
+        });
+  }
+
+  @Test
+  void billsFuelWithoutATruckAtTheMonthsEnd() {
+    JobTester.forEachSeed(
+        new InvoicingJob(),
+        tester -> {
+          String mark = "{%s,\"completeBefore\":\"2027-02-01T00:00:00+01:00\"}";
+          tester.sendLines(
+              "telemetry",
+              mark.formatted("\"gateway\":\"north\""),
+              mark.formatted("\"gateway\":\"south\""));
+          tester.sendLines(
+              "fuel",
+              """
+              {"issuer":"cards","id":"0b6f3c1e-52d4-4a7b-9c11-7e2a5d8f4b60","customer":"acme",\
+              "time":"2027-01-11T12:00:00Z","amount":310.20}""",
+              mark.formatted("\"issuer\":\"cards\""));
+          sendFile(tester, "tariffs");
+
+          assertThat(tester.readSink("invoices", InvoicingJob.Invoice.class))
+              .extracting(InvoicingJob.Invoice::amount)
+              .containsExactly(new BigDecimal("310.20"));
         });
   }
 
