@@ -7,6 +7,7 @@ import dev.gtflow.api.internal.graph.KeyExtractor;
 import dev.gtflow.api.internal.graph.SourceKeyRule;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
+import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.server.relay.KafkaBatch;
 import java.io.IOException;
@@ -21,7 +22,6 @@ import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MutableRecordBatch;
-import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +35,9 @@ final class BatchDecoder {
   /** The most that all batches of a request may expand to. */
   static final int MAX_EXPANDED_REQUEST_BYTES = 16 << 20;
 
+  private static final int MAX_VARINT_BYTES = 10;
+
   private final Decompressor decompressor = new Decompressor();
-  private final WireWriter output = new WireWriter();
   private final CRC32C checksum = new CRC32C();
   private int remainingBytes;
 
@@ -69,7 +70,10 @@ final class BatchDecoder {
                   encoded.remaining() - headerBytes),
               maxBytes);
       remainingBytes += maxBytes - expanded.length();
-      int recordCount = convertRecords(topic, partition, batch, expanded.asByteBuffer(), maxBytes);
+      // Lines are shorter than their records, and binary records at most a few bytes longer.
+      WireWriter output = new WireWriter(expanded.length() + MAX_VARINT_BYTES);
+      int recordCount =
+          convertRecords(topic, partition, batch, new WireReader(expanded), output, maxBytes);
       remainingBytes -= Math.max(0, output.getSize() - expanded.length());
       return new KafkaBatch(
           new KafkaBatch.StreamKey(batch.producerId(), partition),
@@ -77,7 +81,7 @@ final class BatchDecoder {
           batch.baseSequence(),
           recordCount,
           (int) checksum.getValue(),
-          Bytes.wrap(output.toBytes().toArray()),
+          output.toBytes().compact(),
           /* isOldest= */ false);
     } catch (ApiException e) {
       throw e;
@@ -108,37 +112,39 @@ final class BatchDecoder {
     return batch;
   }
 
-  /** Fills {@link #output} and {@link #checksum}, and returns the number of records. */
+  /** Fills {@code output} and {@link #checksum}, and returns the number of records. */
   private int convertRecords(
-      Topic topic, int partition, DefaultRecordBatch batch, ByteBuffer input, int maxBytes) {
-    output.reset();
+      Topic topic,
+      int partition,
+      DefaultRecordBatch batch,
+      WireReader input,
+      WireWriter output,
+      int maxBytes) {
     checksum.reset();
     SourceKeyRule rule = topic.source().keyRule();
     KeyExtractor producerNames =
         topic.source().isKeyEventTimeProducer() ? rule.createKeyExtractor() : null;
-    int batchEnd = input.limit();
+    boolean needsKeys = topic.needsKeys();
+    long baseTimestampMillis = batch.baseTimestamp();
     int recordCount = 0;
+    // Kafka's varints are those of WireReader.
     for (; input.hasRemaining(); recordCount++) {
-      int length = ByteUtils.readVarint(input);
-      int recordEnd = input.position() + length;
-      if (length < 0 || length > input.remaining()) {
-        throw new InvalidRecordException("a record has the invalid length " + length);
-      }
-      input.limit(recordEnd);
-      input.get(); // The attributes are unused.
-      long timestampMillis = batch.baseTimestamp() + ByteUtils.readVarlong(input);
-      ByteUtils.readVarint(input); // Sequences follow from the order, not from the offset delta.
+      int length = Math.toIntExact(input.readSignedVarLong());
+      int laterBytes = input.getRemaining() - length;
+      input.readByte(); // The attributes are unused.
+      long timestampMillis = baseTimestampMillis + input.readSignedVarLong();
+      input.readVarLong(); // Sequences follow from the order, not from the offset delta.
       Bytes key = readField(input);
       Bytes value = readField(input);
-      input.limit(batchEnd).position(recordEnd);
-      if (key == null && topic.needsKeys()) {
+      input.readRaw(input.getRemaining() - laterBytes); // The headers.
+      if (key == null && needsKeys) {
         throw new InvalidRecordException(
             "the source keeps each key's records in order, so a record needs a Kafka key");
       }
       if (rule.takesBinaryRecords()) {
-        addBinaryRecord(partition, key, timestampMillis, value);
+        addBinaryRecord(output, partition, key, timestampMillis, value);
       } else {
-        addLine(rule, key, value, producerNames);
+        addLine(output, rule, key, value, producerNames);
       }
       if (output.getSize() > maxBytes) {
         throw createSizeError();
@@ -156,7 +162,8 @@ final class BatchDecoder {
     return recordCount;
   }
 
-  private void addLine(
+  private static void addLine(
+      WireWriter output,
       SourceKeyRule rule,
       @Nullable Bytes key,
       @Nullable Bytes value,
@@ -183,7 +190,11 @@ final class BatchDecoder {
 
   /** The checksum omits the timestamp, which kafkajs sets again for each attempt. */
   private void addBinaryRecord(
-      int partition, @Nullable Bytes key, long timestampMillis, @Nullable Bytes value) {
+      WireWriter output,
+      int partition,
+      @Nullable Bytes key,
+      long timestampMillis,
+      @Nullable Bytes value) {
     byte[] record =
         BinaryRecord.CODEC.encode(
             new BinaryRecord(
@@ -211,13 +222,8 @@ final class BatchDecoder {
     }
   }
 
-  private static @Nullable Bytes readField(ByteBuffer input) {
-    int length = ByteUtils.readVarint(input);
-    if (length < 0) {
-      return null;
-    }
-    Bytes field = new Bytes(input.array(), input.arrayOffset() + input.position(), length);
-    input.position(input.position() + length);
-    return field;
+  private static @Nullable Bytes readField(WireReader input) {
+    int length = Math.toIntExact(input.readSignedVarLong());
+    return length < 0 ? null : input.readRaw(length);
   }
 }

@@ -142,7 +142,7 @@ final class ProduceHandler {
                     request.computeRetryMillis(),
                     progressListener));
     MemoryBudget memory = port.getJobMemory(topic.jobName());
-    int byteCount = batch.records().length() + BATCH_OVERHEAD_BYTES;
+    int byteCount = batch.records().array().length + BATCH_OVERHEAD_BYTES;
     if (!memory.tryAcquireBytes(byteCount)) {
       lane.refuseBatch(
           batch,

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.MemoryBudget;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -30,7 +31,14 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
 
   private final KafkaPort port;
   private final Channel channel;
-  private final MemoryBudget memory;
+  private final MemoryBudget frameMemory;
+
+  /** For bytes that were read before a pause. They must not keep their own frame from starting. */
+  private final MemoryBudget inputMemory;
+
+  /** For a request that has arrived whole, and so is served at once. It stays in the CPU cache. */
+  private final byte[] sharedFrame;
+
   private final KafkaSession session;
   private final Deque<ByteBuf> input = new ArrayDeque<>(2);
   private final ByteBuffer lengthPrefix = ByteBuffer.allocate(Integer.BYTES);
@@ -41,17 +49,36 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
   private Cancellable frameTimeout = Cancellable.NONE;
   private boolean isResumptionScheduled;
 
-  SocketConnection(KafkaPort port, Channel channel, String clientHost, MemoryBudget memory) {
+  SocketConnection(
+      KafkaPort port,
+      Channel channel,
+      String clientHost,
+      MemoryBudget frameMemory,
+      MemoryBudget inputMemory,
+      byte[] sharedFrame) {
     this.port = port;
     this.channel = channel;
-    this.memory = memory;
+    this.frameMemory = frameMemory;
+    this.inputMemory = inputMemory;
+    this.sharedFrame = sharedFrame;
     session = port.openSession(this, clientHost);
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    input.add((ByteBuf) message);
+    ByteBuf received = (ByteBuf) message;
+    input.add(received);
     readRequests();
+    if (!input.isEmpty()) {
+      // The socket's buffer is far larger than what remains in it, and no budget covers it.
+      input.removeLast();
+      if (inputMemory.tryAcquireBytes(received.readableBytes())) {
+        input.add(Unpooled.copiedBuffer(received));
+      } else {
+        session.refuseConnection("this node has no memory for more requests");
+      }
+      received.release();
+    }
   }
 
   @Override
@@ -66,7 +93,8 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
     frame = NO_FRAME;
     input.forEach(ByteBuf::release);
     input.clear();
-    memory.close();
+    frameMemory.close();
+    inputMemory.close();
   }
 
   @Override
@@ -114,6 +142,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
         break;
       }
     }
+    if (input.isEmpty()) {
+      inputMemory.releaseBytes(inputMemory.getUsedBytes());
+    }
     channel.config().setAutoRead(!isPaused);
   }
 
@@ -122,7 +153,12 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
     if (!session.checkRequestSize(byteCount) || !session.hasCapacity() || !channel.isWritable()) {
       return false;
     }
-    if (!memory.tryAcquireBytes(byteCount)) {
+    ByteBuf next = input.peek();
+    if (next != null && next.readableBytes() >= byteCount && byteCount <= sharedFrame.length) {
+      frame = ByteBuffer.wrap(sharedFrame, 0, byteCount).slice();
+      return true;
+    }
+    if (!frameMemory.tryAcquireBytes(byteCount)) {
       channel.config().setAutoRead(false);
       resumeIfPaused(MEMORY_RETRY_NANOS);
       return false;
@@ -138,7 +174,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
     frameTimeout.cancel();
     frameTimeout = Cancellable.NONE;
     session.handleRequest(request);
-    memory.releaseBytes(request.capacity());
+    frameMemory.releaseBytes(frameMemory.getUsedBytes());
   }
 
   /** Returns whether {@code target} is full. */

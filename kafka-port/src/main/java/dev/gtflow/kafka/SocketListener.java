@@ -13,6 +13,7 @@ import dev.gtflow.server.Node;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -26,6 +27,9 @@ public final class SocketListener implements KafkaListener {
   // The memory of an idle connection.
   private static final int CONNECTION_BYTES = 8 << 10;
   private static final int TLS_CONNECTION_BYTES = 16 << 10;
+
+  /** One system call reads several requests of the Java client. */
+  private static final int READ_BYTES = 128 << 10;
 
   /** The entry point of this module. */
   public static final class Provider implements Factory {
@@ -45,6 +49,8 @@ public final class SocketListener implements KafkaListener {
   private final KafkaPort port;
   private final MemoryBudget connectionMemory;
   private final MemoryBudget frameMemory;
+  private final MemoryBudget inputMemory;
+  private final byte[] sharedFrame = new byte[READ_BYTES];
   private final @Nullable TlsAcceptor tls;
   private @Nullable Channel listener;
 
@@ -58,6 +64,7 @@ public final class SocketListener implements KafkaListener {
     this.tls = tls == null ? null : new TlsAcceptor(tls);
     connectionMemory = nodeMemory.createShare();
     frameMemory = nodeMemory.createShare();
+    inputMemory = nodeMemory.createShare();
     EventLoop mainLoop = node.getConnection().getLoop();
     // A failure of the port's loop halts the node, as one of any other loop does.
     EventLoop loop =
@@ -104,12 +111,20 @@ public final class SocketListener implements KafkaListener {
         return;
       }
       channel.closeFuture().addListener(closed -> connectionMemory.releaseBytes(byteCount));
+      channel.config().setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_BYTES));
       if (tls != null) {
         tls.addHandlers(channel);
       }
       channel
           .pipeline()
-          .addLast(new SocketConnection(port, channel, clientHost, frameMemory.createShare()));
+          .addLast(
+              new SocketConnection(
+                  port,
+                  channel,
+                  clientHost,
+                  frameMemory.createShare(),
+                  inputMemory.createShare(),
+                  sharedFrame));
     }
   }
 }

@@ -12,6 +12,8 @@ import java.util.Arrays;
 public final class RecordBuffer {
   private static final int MAX_PREFIX_BYTES = 3;
 
+  private static final int TYPICAL_RECORD_BYTES = 64;
+
   private byte[] array = new byte[256];
   private int[] ends = new int[16];
   private int[] routingHashes = new int[16];
@@ -22,6 +24,31 @@ public final class RecordBuffer {
   private long firstSequence;
   private int recordCount;
   private int byteCount;
+
+  /**
+   * Returns a buffer of length-prefixed records that carry their keys, if they have any. It may
+   * share their array, so nothing must be added to it.
+   */
+  public static RecordBuffer indexRecords(SourceKeyRule rule, Bytes records) {
+    RecordBuffer buffer = new RecordBuffer();
+    if (rule.isParsedByProducers()) {
+      buffer.addRecords(rule, records);
+      return buffer;
+    }
+    Bytes aligned = records.offset() == 0 ? records : Bytes.wrap(records.toArray());
+    KeyExtractor extractor = rule.createKeyExtractor();
+    buffer.array = aligned.array();
+    buffer.ends = new int[aligned.length() / TYPICAL_RECORD_BYTES + 1];
+    buffer.routingHashes = new int[buffer.ends.length];
+    for (RecordCursor cursor = new RecordCursor(aligned); cursor.advance(); ) {
+      buffer.ensureCapacity(0);
+      buffer.byteCount = cursor.getOffset() + cursor.getLength();
+      buffer.ends[buffer.recordCount] = buffer.byteCount;
+      buffer.routingHashes[buffer.recordCount++] =
+          extractor.computeRoutingHash(buffer.array, cursor.getOffset(), cursor.getLength());
+    }
+    return buffer;
+  }
 
   /** Copies one record that carries its key, if it has one. */
   public void addRecord(KeyExtractor extractor, byte[] record, int offset, int length) {

@@ -119,9 +119,9 @@ final class RelayOutbox implements CheckpointParticipant {
 
   /** Gives records their routing hashes, which for unkeyed ones follow from their numbers. */
   RecordBuffer routeRecords(String producerId, long sequence, List<Bytes> records) {
-    RecordBuffer buffer = new RecordBuffer();
-    buffer.addRecords(
-        source.keyRule(), records.size() == 1 ? records.get(0) : Bytes.concatenate(records));
+    RecordBuffer buffer =
+        RecordBuffer.indexRecords(
+            source.keyRule(), records.size() == 1 ? records.get(0) : Bytes.concatenate(records));
     buffer.setFirstSequence(sequence);
     if (source.keyRule().kind() == SourceKeyRule.Kind.NONE) {
       buffer.assignRoutingHashes(producerId.hashCode());
