@@ -1,8 +1,9 @@
 package dev.gtflow.server.relay;
 
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.WireReader;
+import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.server.relay.KafkaRelayRequest.Outcome;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * What a relay has accepted from one Kafka producer for one topic partition. Records have numbers
@@ -10,24 +11,24 @@ import java.util.List;
  * are Kafka's sequence.
  *
  * @param firstNumber lower numbers belong to an earlier epoch, or may have been skipped
- * @param recentBatches oldest first; the last ends at {@code endNumber}
+ * @param recentBatches the record count and checksum of each, newest first, in one value that is
+ *     quick to log
  */
-record KafkaStream(int epoch, long firstNumber, long endNumber, List<Summary> recentBatches) {
+record KafkaStream(int epoch, long firstNumber, long endNumber, Bytes recentBatches) {
   /** An idempotent producer has at most this many unacknowledged batches in a partition. */
   private static final int RECENT_BATCH_COUNT = 5;
 
+  private static final int SUMMARY_BYTES = 2 * Integer.BYTES;
   private static final long SEQUENCE_COUNT = 1L << 31;
-
-  record Summary(int recordCount, int checksum) {}
 
   /** Returns an empty stream that {@code batch} continues. */
   static KafkaStream startAt(KafkaBatch batch) {
-    return new KafkaStream(batch.epoch(), batch.sequence(), batch.sequence(), List.of());
+    return new KafkaStream(batch.epoch(), batch.sequence(), batch.sequence(), Bytes.EMPTY);
   }
 
   KafkaStream startEpoch(int newEpoch) {
     long number = (endNumber / SEQUENCE_COUNT + 1) * SEQUENCE_COUNT;
-    return new KafkaStream(newEpoch, number, number, List.of());
+    return new KafkaStream(newEpoch, number, number, Bytes.EMPTY);
   }
 
   KafkaStream skipTo(long number) {
@@ -49,10 +50,12 @@ record KafkaStream(int epoch, long firstNumber, long endNumber, List<Summary> re
       return Outcome.CONFLICT;
     }
     long start = endNumber;
-    for (int index = recentBatches.size() - 1; index >= 0; index--) {
-      start -= recentBatches.get(index).recordCount();
+    for (WireReader summaries = new WireReader(recentBatches); summaries.hasRemaining(); ) {
+      int recordCount = summaries.readFixedInt();
+      int checksum = summaries.readFixedInt();
+      start -= recordCount;
       if (number >= start) {
-        return number == start && recentBatches.get(index).equals(summarizeBatch(batch))
+        return number == start && recordCount == batch.recordCount() && checksum == batch.checksum()
             ? Outcome.STORED
             : Outcome.CONFLICT;
       }
@@ -62,14 +65,17 @@ record KafkaStream(int epoch, long firstNumber, long endNumber, List<Summary> re
   }
 
   KafkaStream appendBatch(KafkaBatch batch) {
-    int count = recentBatches.size();
-    List<Summary> summaries = new ArrayList<>(RECENT_BATCH_COUNT);
-    summaries.addAll(recentBatches.subList(Math.max(0, count + 1 - RECENT_BATCH_COUNT), count));
-    summaries.add(summarizeBatch(batch));
-    return new KafkaStream(epoch, firstNumber, endNumber + batch.recordCount(), summaries);
+    int keptBytes = Math.min(recentBatches.length(), (RECENT_BATCH_COUNT - 1) * SUMMARY_BYTES);
+    WireWriter summaries = new WireWriter(SUMMARY_BYTES + keptBytes);
+    summaries.writeFixedInt(batch.recordCount());
+    summaries.writeFixedInt(batch.checksum());
+    summaries.writeRaw(recentBatches.slice(0, keptBytes));
+    return new KafkaStream(
+        epoch, firstNumber, endNumber + batch.recordCount(), summaries.toBytes());
   }
 
-  private static Summary summarizeBatch(KafkaBatch batch) {
-    return new Summary(batch.recordCount(), batch.checksum());
+  /** A restored value must not retain its whole section. */
+  KafkaStream compact() {
+    return new KafkaStream(epoch, firstNumber, endNumber, recentBatches.compact());
   }
 }

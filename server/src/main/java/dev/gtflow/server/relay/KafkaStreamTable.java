@@ -117,7 +117,8 @@ final class KafkaStreamTable implements CheckpointParticipant {
     for (Row row : section.rows()) {
       row.stream()
           .ifPresentOrElse(
-              stream -> recordContact(row.key(), stream), () -> entries.remove(row.key()));
+              stream -> recordContact(row.key(), stream.compact()),
+              () -> entries.remove(row.key()));
     }
   }
 

@@ -7,6 +7,7 @@ import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.ingest.InheritedPositions;
+import dev.gtflow.protocol.ingest.RangeSequence;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.range.HashRange;
@@ -17,6 +18,7 @@ import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.source.SectionFormat;
 import dev.gtflow.runtime.task.TaskContext;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -143,6 +145,10 @@ final class RelayOutbox implements CheckpointParticipant {
     if (endSequence <= missing.firstSequence()) {
       return;
     }
+    if (missing.isEmpty() && records.getSequence(0) == acceptedCount) {
+      addNewRecords(producerId, records);
+      return;
+    }
     // A range without missing records starts with the new ones.
     RangeTable<Long> starts = missing.toTable();
     starts.updateValues(HashRange.FULL, start -> Math.min(start, acceptedCount));
@@ -163,8 +169,9 @@ final class RelayOutbox implements CheckpointParticipant {
         rangeIndexes.set(queues.selectIndex(routingHash));
       }
     }
+    rangeIndexes.flip(0, queues.getRangeCount());
     queues
-        .listOtherRanges(rangeIndexes)
+        .listRanges(rangeIndexes)
         .forEach(range -> starts.updateValues(range, unused -> RecordSet.NO_RECORDS));
     OpenRequests.Progress request =
         requests.addRequest(
@@ -172,6 +179,26 @@ final class RelayOutbox implements CheckpointParticipant {
             new RecordSet(missing.firstSequence(), endSequence, List.of()).withStarts(starts),
             acceptedIndexes.isEmpty());
     queues.addRecords(records, acceptedIndexes, relayOffset, request);
+    scheduleCheckpoint();
+  }
+
+  /** The usual case, which needs no test of each record. */
+  private void addNewRecords(String producerId, RecordBuffer records) {
+    long firstSequence = records.getSequence(0);
+    long relayOffset = requests.getNextRelaySequence() - firstSequence;
+    List<RangeSequence> starts = new ArrayList<>();
+    for (HashRange range : queues.listRanges(queues.selectIndexes(records))) {
+      starts.add(new RangeSequence(range, firstSequence));
+    }
+    BitSet indexes = new BitSet(records.getRecordCount());
+    indexes.set(0, records.getRecordCount());
+    RecordSet added =
+        new RecordSet(firstSequence, firstSequence + records.getRecordCount(), starts);
+    queues.addRecords(
+        records,
+        indexes,
+        relayOffset,
+        requests.addRequest(producerId, added, /* isEmpty= */ false));
     scheduleCheckpoint();
   }
 

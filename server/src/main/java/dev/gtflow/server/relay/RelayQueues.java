@@ -111,22 +111,30 @@ final class RelayQueues {
   /** Returns the indexes, in the present range map, of the ranges that get {@code records}. */
   BitSet selectIndexes(RecordBuffer records) {
     BitSet indexes = new BitSet(queues.size());
-    for (int index = 0; index < records.getRecordCount(); index++) {
-      indexes.set(selectIndex(records.getRoutingHash(index)));
+    int unselectedCount = queues.size();
+    for (int index = 0; index < records.getRecordCount() && unselectedCount > 0; index++) {
+      int rangeIndex = selectIndex(records.getRoutingHash(index));
+      if (!indexes.get(rangeIndex)) {
+        indexes.set(rangeIndex);
+        unselectedCount--;
+      }
     }
     return indexes;
   }
 
-  /** Returns the maximal hash ranges that none of {@code indexes} has. */
-  List<HashRange> listOtherRanges(BitSet indexes) {
-    List<HashRange> others = new ArrayList<>();
-    for (int first = indexes.nextClearBit(0); first < queues.size(); ) {
-      int next = indexes.nextSetBit(first);
-      int end = next < 0 ? queues.size() : next;
-      others.add(new HashRange(queues.get(first).range.start(), queues.get(end - 1).range.end()));
-      first = indexes.nextClearBit(end);
+  int getRangeCount() {
+    return queues.size();
+  }
+
+  /** Returns the ranges at {@code indexes}, with adjacent ones joined. */
+  List<HashRange> listRanges(BitSet indexes) {
+    List<HashRange> joined = new ArrayList<>();
+    for (int first = indexes.nextSetBit(0); first >= 0; ) {
+      int end = indexes.nextClearBit(first);
+      joined.add(new HashRange(queues.get(first).range.start(), queues.get(end - 1).range.end()));
+      first = indexes.nextSetBit(end);
     }
-    return others;
+    return joined;
   }
 
   /**

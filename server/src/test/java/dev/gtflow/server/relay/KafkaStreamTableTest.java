@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class KafkaStreamTableTest {
   private static final int CAPACITY = 3;
   private static final KafkaStream STREAM =
-      new KafkaStream(1, 0, 5, List.of(new KafkaStream.Summary(5, 77)));
+      new KafkaStream(1, 0, 5, Bytes.wrap(new byte[] {5, 0, 0, 0, 77, 0, 0, 0}));
 
   private long nowNanos;
   private final KafkaStreamTable table = new KafkaStreamTable(CAPACITY, () -> nowNanos);
