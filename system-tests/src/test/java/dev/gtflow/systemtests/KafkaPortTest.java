@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real Kafka clients send to three nodes with TLS, under faults. */
@@ -33,7 +34,9 @@ class KafkaPortTest {
   private static final List<String> COMPRESSIONS = List.of("none", "gzip", "snappy", "lz4", "zstd");
 
   @RegisterExtension final Scenario scenario = new Scenario();
-  @TempDir Path directory;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
 
   private final Map<String, Sender> sendersByName = new LinkedHashMap<>();
 
@@ -140,15 +143,26 @@ class KafkaPortTest {
   private void sendUntilAllArrive() throws Exception {
     int minCount = roundCount + 1;
     sendDuring(
-        () ->
-            scenario.waitUntil(
-                "new records of every key",
-                Duration.ofMinutes(2),
-                () ->
-                    readNumbersByKey().values().stream()
-                            .filter(numbers -> numbers.size() >= minCount)
-                            .count()
-                        == (long) KEY_COUNT * sendersByName.size()));
+        () -> {
+          long deadlineNanos = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+          while (!listLaggingSenders(minCount).isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+            TimeUnit.MILLISECONDS.sleep(200);
+          }
+          assertThat(listLaggingSenders(minCount)).as("senders; see %s", directory).isEmpty();
+        });
+  }
+
+  private List<String> listLaggingSenders(int minCount) {
+    Map<String, List<Integer>> numbersByKey = readNumbersByKey();
+    return sendersByName.keySet().stream()
+        .filter(
+            name ->
+                IntStream.range(0, KEY_COUNT)
+                    .anyMatch(
+                        index ->
+                            numbersByKey.getOrDefault(name + "-" + index, List.of()).size()
+                                < minCount))
+        .toList();
   }
 
   private interface Step {
