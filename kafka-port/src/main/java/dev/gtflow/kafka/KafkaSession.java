@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * concurrently and answered in order. As in Kafka, a violation closes the connection.
  */
 public final class KafkaSession {
+  private static final Runnable NO_ACTION = () -> {};
   private static final String MECHANISM = "PLAIN";
   private static final int MAX_UNAUTHENTICATED_BYTES = 4 << 10;
   private static final int MAX_CONTROL_REQUEST_BYTES = 64 << 10;
@@ -72,6 +73,9 @@ public final class KafkaSession {
   private static final class PendingResponse {
     final RequestHeader header;
     @Nullable ByteBuffer encoded;
+
+    /** Runs once, when all earlier responses are sent. */
+    Runnable deferredAction = NO_ACTION;
 
     PendingResponse(RequestHeader header) {
       this.header = header;
@@ -289,7 +293,9 @@ public final class KafkaSession {
     } else if (request instanceof ProduceRequest produce) {
       producer.handleRequest(caller, clientName, produce.data(), response::setBody);
     } else if (request instanceof MetadataRequest metadata) {
-      describeCluster(caller, metadata, response);
+      // Behind a slow request, it would arrive after newer metadata from another node. librdkafka
+      // can then stay with a dead leader for good.
+      response.deferredAction = () -> describeCluster(caller, metadata, response);
     } else if (request instanceof InitProducerIdRequest init) {
       if (init.data().transactionalId() == null) {
         response.setBody(new InitProducerIdResponseData().setProducerId(port.drawProducerId()));
@@ -349,6 +355,11 @@ public final class KafkaSession {
     }
     if (!ready.isEmpty()) {
       transport.sendResponses(ready);
+    }
+    PendingResponse next = responses.peek();
+    if (next != null) {
+      next.deferredAction.run();
+      next.deferredAction = NO_ACTION;
     }
   }
 }

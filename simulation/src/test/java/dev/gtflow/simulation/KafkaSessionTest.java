@@ -208,12 +208,7 @@ class KafkaSessionTest {
 
   @Test
   void namesOnlyEnabledNodesAsLeadersAndOneToAnOldClient() {
-    for (SimulatedNode node : cluster.getNodes().subList(0, 2)) {
-      node.setPlacement(node.getMachine(), NodeProfile.DEFAULT.withKafkaPort(9092));
-      node.restartProcess();
-    }
-    simulator.runFor(Duration.ofSeconds(30));
-    link = connect(cluster.getNodes().get(0), KafkaLink.TOKEN);
+    enableTwoNodes();
 
     MetadataResponseData old = fetchMetadata();
     callPort(
@@ -229,6 +224,28 @@ class KafkaSessionTest {
     assertThat(listLeaders(current))
         .hasSize(2)
         .hasSameElementsAs(current.brokers().stream().map(broker -> broker.nodeId()).toList());
+  }
+
+  @Test
+  void metadataBehindASlowRequestIsCurrentWhenItIsSent() {
+    enableTwoNodes();
+    simulator.await(job.startChange(ChangeJob.Action.STOP), TIMEOUT);
+    startCall(
+        KafkaLink.createProduceRequest(LINES, Map.of(0, createBatch(0, 0, createRecord("a", "a")))),
+        KafkaLink.PRODUCE_VERSION);
+    simulator.schedule(
+        Duration.ofSeconds(1).toNanos(), () -> cluster.getNodes().get(1).getProcess().kill());
+
+    assertThat(fetchMetadata().brokers()).hasSize(1);
+  }
+
+  private void enableTwoNodes() {
+    for (SimulatedNode node : cluster.getNodes().subList(0, 2)) {
+      node.setPlacement(node.getMachine(), NodeProfile.DEFAULT.withKafkaPort(9092));
+      node.restartProcess();
+    }
+    simulator.runFor(Duration.ofSeconds(30));
+    link = connect(cluster.getNodes().get(0), KafkaLink.TOKEN);
   }
 
   /** The relay checkpoints sequences 1 and 2, but their task is cut off from it until it dies. */
