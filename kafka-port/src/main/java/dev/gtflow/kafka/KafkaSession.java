@@ -38,7 +38,6 @@ import org.jspecify.annotations.Nullable;
  * concurrently and answered in order. As in Kafka, a violation closes the connection.
  */
 public final class KafkaSession {
-  private static final Runnable NO_ACTION = () -> {};
   private static final String MECHANISM = "PLAIN";
   private static final int MAX_UNAUTHENTICATED_BYTES = 4 << 10;
   private static final int MAX_CONTROL_REQUEST_BYTES = 64 << 10;
@@ -75,7 +74,7 @@ public final class KafkaSession {
     @Nullable ByteBuffer encoded;
 
     /** Runs once, when all earlier responses are sent. */
-    Runnable deferredAction = NO_ACTION;
+    Runnable deferredAction = () -> {};
 
     PendingResponse(RequestHeader header) {
       this.header = header;
@@ -359,7 +358,7 @@ public final class KafkaSession {
     PendingResponse next = responses.peek();
     if (next != null) {
       next.deferredAction.run();
-      next.deferredAction = NO_ACTION;
+      next.deferredAction = () -> {};
     }
   }
 }
