@@ -1,14 +1,19 @@
 package dev.gtflow.cli;
 
 import dev.gtflow.cli.options.ClientOptions;
-import dev.gtflow.protocol.admin.AccessState;
+import dev.gtflow.client.GtflowClient;
+import dev.gtflow.protocol.admin.ReplaceState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Optional;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -35,9 +40,29 @@ final class StateCommand {
     private String key;
   }
 
-  @Command(name = "get", description = "Prints the committed state and timers as one JSON object.")
-  void getState(@Mixin Target target, @Mixin ClientOptions client) throws IOException {
-    accessState(target, client, Optional.empty());
+  @Command(
+      name = "get",
+      description = "Prints the committed state and timers, as one JSON object for each key.")
+  void getState(
+      @Mixin Target target,
+      @Parameters(index = "3..*", paramLabel = "KEY", description = "Further keys.")
+          @Nullable List<String> furtherKeys,
+      @Option(
+              names = "--state",
+              paramLabel = "NAME",
+              description = "Prints only this state or timer. Repeatable.")
+          @Nullable List<String> stateNames,
+      @Mixin ClientOptions client)
+      throws IOException {
+    List<String> keys = new ArrayList<>(List.of(target.key));
+    keys.addAll(Objects.requireNonNullElse(furtherKeys, List.of()));
+    String[] names = stateNames == null ? new String[0] : stateNames.toArray(String[]::new);
+    try (GtflowClient connection = GtflowClient.connect(client.loadConfig())) {
+      connection
+          .createStateReader(target.jobName, target.stageName, names)
+          .readStates(keys)
+          .forEach(state -> command.commandLine().getOut().println(state.toJson()));
+    }
   }
 
   @Command(
@@ -50,21 +75,21 @@ final class StateCommand {
             .newDecoder()
             .decode(ByteBuffer.wrap(System.in.readAllBytes()))
             .toString();
-    accessState(target, client, Optional.of(json.replaceFirst("^\uFEFF", "")));
+    replaceState(target, client, json.replaceFirst("^\uFEFF", ""));
   }
 
   @Command(name = "delete", description = "Deletes the state and timers.")
   void deleteState(@Mixin Target target, @Mixin ClientOptions client) throws IOException {
-    accessState(target, client, Optional.of("{}"));
+    replaceState(target, client, "{}");
   }
 
-  private void accessState(Target target, ClientOptions client, Optional<String> replacement)
+  private void replaceState(Target target, ClientOptions client, String replacement)
       throws IOException {
-    AccessState request =
-        new AccessState(target.jobName, target.stageName, target.key, replacement);
+    ReplaceState request =
+        new ReplaceState(target.jobName, target.stageName, target.key, replacement);
     command
         .commandLine()
         .getOut()
-        .println(client.callAdmin(admin -> admin.accessState(request)).json());
+        .println(client.callAdmin(admin -> admin.replaceState(request)).json());
   }
 }

@@ -95,6 +95,19 @@ public final class GtflowClient implements AutoCloseable {
         });
   }
 
+  /**
+   * Returns a reader of a stage's committed state, which contacts the cluster at its first use.
+   *
+   * @param stateNames the states and timers to read; none selects all
+   */
+  public StateReader createStateReader(String jobName, String stageName, String... stateNames) {
+    return new StateReader(
+        bridge,
+        loop,
+        new AsyncStateReader(
+            createAdminClient().getStateDirectory(), jobName, stageName, List.of(stateNames)));
+  }
+
   /** Joins a reader group of a sink. A new group starts at the oldest stored records. */
   public GroupReader joinGroup(
       String jobName, String sinkName, String groupName, GroupOptions options) {

@@ -3,7 +3,6 @@ package dev.gtflow.server;
 import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.control.ControlPlane;
 import dev.gtflow.control.time.ClockService;
-import dev.gtflow.protocol.admin.AccessState;
 import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.Partitioning;
 import dev.gtflow.protocol.admin.StageHistory;
@@ -14,7 +13,6 @@ import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.metrics.Metrics;
-import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.overlay.Overlay;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.FormatLevel;
@@ -266,12 +264,7 @@ public final class Node {
               adminService.start();
               scalingService.start();
               tokens.start(adminService::refreshView);
-              services
-                  .messenger()
-                  .serve(
-                      AccessState.class,
-                      Permission.ADMIN,
-                      (peer, request) -> createStateService().accessState(request));
+              createStateService().serveRequests();
               BackupService.serveRequests(services, control, logs, adminService::refreshView);
             },
             services.getMainLoop());

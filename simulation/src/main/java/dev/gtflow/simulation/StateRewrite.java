@@ -3,11 +3,13 @@ package dev.gtflow.simulation;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
+import dev.gtflow.client.AsyncStateReader;
 import dev.gtflow.client.admin.AdminClient;
-import dev.gtflow.protocol.admin.AccessState;
+import dev.gtflow.client.admin.StateDirectory;
+import dev.gtflow.protocol.admin.ReplaceState;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.query.ReadKeys;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 record StateRewrite(String stageName, String key) {
   private static final Set<String> EXPECTED_CODES =
-      Set.of(AccessState.STATE_CHANGED, AccessState.OUTCOME_UNKNOWN);
+      Set.of(ReplaceState.STATE_CHANGED, ReplaceState.OUTCOME_UNKNOWN, ReadKeys.OVERLOADED);
 
   /** Draws one of the {@code stages} that have state for a key of type string. */
   static StateRewrite drawStage(List<Stage> stages, String key, RandomGenerator random) {
@@ -37,12 +39,12 @@ record StateRewrite(String stageName, String key) {
   }
 
   CompletableFuture<Void> rewriteState(AdminClient admin, String jobName) {
-    return admin
-        .accessState(new AccessState(jobName, stageName, key, Optional.empty()))
+    StateDirectory directory = admin.getStateDirectory();
+    return CompletableFuture.completedFuture(
+            new AsyncStateReader(directory, jobName, stageName, List.of()))
+        .thenComposeAsync(reader -> reader.readState(key), directory.loop())
         .thenCompose(
-            state ->
-                admin.accessState(
-                    new AccessState(jobName, stageName, key, Optional.of(state.json()))))
+            state -> admin.replaceState(new ReplaceState(jobName, stageName, key, state.toJson())))
         .<Void>thenApply(replaced -> null)
         .exceptionally(StateRewrite::tolerateRefusal);
   }

@@ -20,9 +20,12 @@ import dev.gtflow.api.library.WindowAggregate;
 import dev.gtflow.api.library.Windows;
 import dev.gtflow.api.operator.AsyncOptions;
 import dev.gtflow.client.AsyncProducer;
+import dev.gtflow.client.AsyncStateReader;
+import dev.gtflow.client.KeyState;
 import dev.gtflow.client.admin.AdminClient;
-import dev.gtflow.protocol.admin.AccessState;
+import dev.gtflow.client.admin.StateDirectory;
 import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.admin.ReplaceState;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.protocol.range.RangeStep;
@@ -165,15 +168,14 @@ class AsyncCallTest {
     appendEvents(producer, 0, 20);
     simulator.await(producer.flush(), TIMEOUT);
     AdminClient admin = job.getCluster().startAdminClient();
-    String json =
-        simulator
-            .await(
-                admin.accessState(new AccessState("job", "call", "k0", Optional.empty())), TIMEOUT)
-            .json();
+    StateDirectory directory = admin.getStateDirectory();
+    CompletableFuture<KeyState> state =
+        CompletableFuture.completedFuture(new AsyncStateReader(directory, "job", "call", List.of()))
+            .thenComposeAsync(reader -> reader.readState("k0"), directory.loop());
+    String json = simulator.await(state, TIMEOUT).toJson();
 
     String edited = json.replaceFirst("(?s)\\{\\s*\"idempotencyKey\".*?}\\s*},", "");
-    simulator.await(
-        admin.accessState(new AccessState("job", "call", "k0", Optional.of(edited))), TIMEOUT);
+    simulator.await(admin.replaceState(new ReplaceState("job", "call", "k0", edited)), TIMEOUT);
     isServiceDown = false;
     job.flushChannels();
 

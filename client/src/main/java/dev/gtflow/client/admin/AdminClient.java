@@ -1,6 +1,5 @@
 package dev.gtflow.client.admin;
 
-import dev.gtflow.protocol.admin.AccessState;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.ChangeNode;
@@ -17,12 +16,14 @@ import dev.gtflow.protocol.admin.GetStatus;
 import dev.gtflow.protocol.admin.JobSummary;
 import dev.gtflow.protocol.admin.Operation;
 import dev.gtflow.protocol.admin.RepartitionJob;
+import dev.gtflow.protocol.admin.ReplaceState;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.admin.UpgradeJob;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.admin.UploadChunk;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.range.RangeStep;
@@ -50,8 +51,10 @@ public final class AdminClient {
   private final EventLoop loop;
   private final RandomGenerator random;
   private final ServerCaller caller;
+  private final Messenger messenger;
 
   public AdminClient(Environment environment, Messenger messenger, List<Peer> servers) {
+    this.messenger = messenger;
     loop = environment.getMainLoop();
     random = environment.createRandom();
     caller = new ServerCaller(environment, messenger, servers, random);
@@ -211,21 +214,34 @@ public final class AdminClient {
     return runOperation(CHANGE_TIMEOUT, FinalizeUpgrade::new);
   }
 
-  public CompletableFuture<AccessState.Response> accessState(AccessState request) {
+  public CompletableFuture<ReplaceState.Response> replaceState(ReplaceState request) {
     return caller.callAnyServer(
         STATUS_TIMEOUT,
         server ->
             caller
-                .callServer(server, request, AccessState.Response.class)
+                .callServer(server, request, ReplaceState.Response.class)
                 .exceptionally(
                     cause -> {
                       throw request.convertFailure(cause);
                     }));
   }
 
+  /** Returns what a non-blocking reader of state needs. */
+  public StateDirectory getStateDirectory() {
+    return new StateDirectory(
+        loop,
+        messenger,
+        request -> callAnyServer(request, StateRoute.class),
+        request -> callAnyServer(request, StateRoute.EncodedKeys.class));
+  }
+
   /** Returns the client for scoped tokens. */
   public TokenClient getTokenClient() {
     return new TokenClient(caller);
+  }
+
+  private <R extends Record> CompletableFuture<R> callAnyServer(Message request, Class<R> type) {
+    return caller.callAnyServer(STATUS_TIMEOUT, server -> caller.callServer(server, request, type));
   }
 
   private CompletableFuture<JobVersion> findJob(String name) {

@@ -5,81 +5,129 @@ import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.graph.StateSpec;
 import dev.gtflow.api.internal.operator.StateEditHandler;
-import dev.gtflow.protocol.admin.AccessState;
 import dev.gtflow.protocol.admin.AdminErrors;
+import dev.gtflow.protocol.admin.ReplaceState;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.StateAccessor;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** All states and timers that one stage has for one key, as a single value with a schema. */
+/** The states and timers that one stage has for one key, as a single value with a schema. */
 public final class KeyImage {
   private static final int MAX_BYTES = StateEditHandler.MAX_STATE_BYTES;
   private static final String DEFAULT_TIMER_NAME = "(default)";
 
-  /** Reads an image, after replacing it if {@code replacement} is present. */
+  /** Replaces an image, unless its checksum differs from {@code expectedChecksum}. */
   @MessageType(id = 613)
   public record Request(
       TaskId task,
       String stageName,
       Bytes key,
       Schema schema,
-      Optional<Bytes> replacement,
+      Bytes replacement,
       Optional<Integer> expectedChecksum)
       implements Message {}
 
   /** An image that a durable checkpoint covers. */
   public record Response(Bytes image) {}
 
-  private KeyImage() {}
+  /** An image exceeds {@link StateEditHandler#MAX_STATE_BYTES}. */
+  public static final class TooLargeException extends RequestException {
+    private static final long serialVersionUID = 1;
 
-  public static Schema createSchema(Stage stage) {
-    return createRecordSchema(
-        List.of(
-            new Schema.Field("state", describeStates(listStates(stage, /* areTimers= */ false))),
-            new Schema.Field("timers", describeStates(listStates(stage, /* areTimers= */ true)))));
+    TooLargeException() {
+      super(AdminErrors.INVALID_REQUEST, "the key has more than " + MAX_BYTES + " bytes of state");
+    }
+  }
+
+  private final Stage stage;
+  private final List<StateSpec> states;
+  private final List<String> accessorNames;
+  private final Schema schema;
+
+  /**
+   * Describes the states and timers in {@code stateNames}, or all if that is empty.
+   *
+   * @throws IllegalArgumentException if the stage has no keyed state, or lacks one of the names
+   */
+  public KeyImage(Stage stage, List<String> stateNames) {
+    if (stage.key().isEmpty()
+        || stage.kind() == StageKind.SOURCE
+        || stage.kind() == StageKind.SINK) {
+      throw new IllegalArgumentException("stage \"" + stage.name() + "\" has no keyed state");
+    }
+    this.stage = stage;
+    List<StateSpec> values = listStates(stage, stateNames, /* areTimers= */ false);
+    List<StateSpec> timers = listStates(stage, stateNames, /* areTimers= */ true);
+    states = Stream.concat(values.stream(), timers.stream()).toList();
+    for (String name : stateNames) {
+      if (states.stream().noneMatch(state -> state.name().equals(name))) {
+        throw new IllegalArgumentException(
+            "stage \"%s\" has no state \"%s\", only %s"
+                .formatted(
+                    stage.name(),
+                    name,
+                    new KeyImage(stage, List.of()).states.stream().map(StateSpec::name).toList()));
+      }
+    }
+    accessorNames = states.stream().map(state -> getAccessorName(stage, state)).toList();
+    schema =
+        createRecordSchema(
+            List.of(
+                new Schema.Field("state", describeStates(values)),
+                new Schema.Field("timers", describeStates(timers))));
+  }
+
+  public Schema getSchema() {
+    return schema;
+  }
+
+  /** Returns a checksum of the schemas of the image and of the key. */
+  public int computeSchemaChecksum() {
+    Schema both =
+        createContainerSchema(Schema.Kind.MAP, List.of(stage.key().orElseThrow().schema(), schema));
+    return WireFormat.of(Schema.class).encode(both).computeChecksum();
+  }
+
+  /** Returns the image of a key without state, in which each entry count is 0. */
+  public Bytes createEmptyImage() {
+    return Bytes.wrap(new byte[states.size()]);
   }
 
   /** Runs between the chain's invocations. A failure changes nothing. */
-  public static Response accessImage(
+  public static Response replaceImage(
       KeyedStore store, Stage stage, boolean hasTimerCallback, Request request) {
-    if (!createSchema(stage).equals(request.schema())) {
+    KeyImage image = new KeyImage(stage, List.of());
+    if (!image.schema.equals(request.schema())) {
       throw Retries.createUnavailable("an upgrade has changed stage \"" + stage.name() + "\"");
     }
-    List<StateSpec> states = new ArrayList<>(listStates(stage, /* areTimers= */ false));
-    states.addAll(listStates(stage, /* areTimers= */ true));
     store.selectKey(request.key().array(), request.key().offset(), request.key().length());
     StateEditHandler handler = store.getEditHandler(stage.name());
     handler.exposeState();
     if (request
         .expectedChecksum()
-        .filter(expected -> expected != readImage(store, stage, states).computeChecksum())
+        .filter(expected -> expected != image.readImage(store).computeChecksum())
         .isPresent()) {
       throw new RequestException(
-          AccessState.STATE_CHANGED, "the state has changed since that version; get it again");
+          ReplaceState.STATE_CHANGED, "the state has changed since that version; get it again");
     }
     store.beginTransaction();
     try {
-      request
-          .replacement()
-          .ifPresent(
-              image ->
-                  handler.editState(
-                      request.key().toArray(), () -> writeImage(store, stage, states, image)));
-      if (request.replacement().isPresent() && !hasTimerCallback) {
+      handler.editState(
+          request.key().toArray(), () -> image.writeImage(store, request.replacement()));
+      if (!hasTimerCallback) {
         store
             .getAccessor(StateNames.ofTimers(stage))
             .scanner()
@@ -90,7 +138,7 @@ public final class KeyImage {
                           .formatted(stage.name(), DEFAULT_TIMER_NAME));
                 });
       }
-      Response response = new Response(readImage(store, stage, states));
+      Response response = new Response(image.readImage(store));
       store.commitTransaction();
       return response;
     } catch (RuntimeException e) {
@@ -99,40 +147,39 @@ public final class KeyImage {
     }
   }
 
-  private static Bytes readImage(KeyedStore store, Stage stage, List<StateSpec> states) {
+  /** Returns the image of the store's current key, and changes nothing. */
+  public Bytes readImage(KeyedStore store) {
     Encoder image = new Encoder();
-    for (StateSpec state : states) {
-      StateAccessor accessor = getAccessor(store, stage, state);
+    for (int stateIndex = 0; stateIndex < states.size(); stateIndex++) {
+      boolean isRow = states.get(stateIndex).kind() == StateSpec.Kind.ROW;
+      StateAccessor accessor = store.getAccessor(accessorNames.get(stateIndex));
       int countPosition = image.reserveCount();
-      AtomicInteger entryCount = new AtomicInteger();
+      int[] entryCount = {0};
       accessor
           .scanner()
           .accept(
               entry -> {
-                entryCount.incrementAndGet();
-                if (state.kind() == StateSpec.Kind.ROW) {
+                entryCount[0]++;
+                if (isRow) {
                   ((List<?>) entry.get(0)).forEach(field -> image.writeLong((Long) field));
                 } else {
-                  IntStream.range(0, entry.size())
-                      .forEach(
-                          index -> accessor.codecs().get(index).write(image, entry.get(index)));
+                  for (int index = 0; index < entry.size(); index++) {
+                    accessor.codecs().get(index).write(image, entry.get(index));
+                  }
                 }
                 if (image.getLength() > MAX_BYTES) {
-                  throw new RequestException(
-                      AdminErrors.INVALID_REQUEST,
-                      "the key has more than " + MAX_BYTES + " bytes of state");
+                  throw new TooLargeException();
                 }
               });
-      image.setCount(countPosition, entryCount.get());
+      image.setCount(countPosition, entryCount[0]);
     }
     return Bytes.wrap(image.toByteArray());
   }
 
-  private static void writeImage(
-      KeyedStore store, Stage stage, List<StateSpec> states, Bytes image) {
+  private void writeImage(KeyedStore store, Bytes image) {
     Decoder decoder = new Decoder().reset(image.array(), image.offset(), image.length());
     for (StateSpec state : states) {
-      StateAccessor accessor = getAccessor(store, stage, state);
+      StateAccessor accessor = store.getAccessor(getAccessorName(stage, state));
       accessor.clearer().run();
       for (long remaining = decoder.readUnsigned(); remaining > 0; remaining--) {
         accessor
@@ -148,21 +195,21 @@ public final class KeyImage {
     }
   }
 
-  private static StateAccessor getAccessor(KeyedStore store, Stage stage, StateSpec state) {
-    return store.getAccessor(
-        state.name().equals(DEFAULT_TIMER_NAME)
-            ? StateNames.ofTimers(stage)
-            : StateNames.ofState(stage, state.name()));
+  private static String getAccessorName(Stage stage, StateSpec state) {
+    return state.name().equals(DEFAULT_TIMER_NAME)
+        ? StateNames.ofTimers(stage)
+        : StateNames.ofState(stage, state.name());
   }
 
   /** Omits record counts, which belong to the task. */
-  private static List<StateSpec> listStates(Stage stage, boolean areTimers) {
+  private static List<StateSpec> listStates(Stage stage, List<String> names, boolean areTimers) {
     return Stream.concat(
             Stream.of(new StateSpec(DEFAULT_TIMER_NAME, StateSpec.Kind.TIMER, List.of())),
             stage.states().stream())
         .filter(
             state ->
                 state.kind() != StateSpec.Kind.RECORD_COUNT
+                    && (names.isEmpty() || names.contains(state.name()))
                     && state.schemas().isEmpty() == areTimers)
         .toList();
   }

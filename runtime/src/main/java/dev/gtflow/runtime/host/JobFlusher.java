@@ -10,6 +10,7 @@ import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.query.ReadKeys;
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.runtime.chain.KeyImage;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -63,7 +65,14 @@ final class JobFlusher {
         .serve(
             KeyImage.Request.class,
             Permission.NODE,
-            (peer, request) -> tasks.callTask(request.task(), task -> task.accessState(request)));
+            (peer, request) -> tasks.callTask(request.task(), task -> task.replaceState(request)));
+    AtomicLong imageBytes = new AtomicLong();
+    services
+        .messenger()
+        .serve(
+            ReadKeys.class,
+            Permission.ADMIN,
+            (peer, request) -> tasks.getLive(request.task()).readKeys(request, imageBytes));
     services
         .messenger()
         .serve(

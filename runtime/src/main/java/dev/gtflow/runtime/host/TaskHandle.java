@@ -9,6 +9,7 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.query.ReadKeys;
 import dev.gtflow.protocol.route.JobRoutes.Owner;
 import dev.gtflow.runtime.monitor.TaskMonitor;
 import dev.gtflow.runtime.monitor.TaskState;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -64,6 +66,9 @@ final class TaskHandle {
   private long layoutRevisionSum;
   private TaskPhase phase;
   private @Nullable String stopReason;
+
+  /** Created by the first query. */
+  private @Nullable QueryGate queryGate;
 
   TaskHandle(
       TaskSpec spec,
@@ -208,6 +213,9 @@ final class TaskHandle {
     RequestException failure = TaskErrors.createUnavailableError(spec.id(), "stopped: " + reason);
     pendingCalls.values().forEach(call -> call.completeExceptionally(failure));
     pendingCalls.clear();
+    if (queryGate != null) {
+      queryGate.close(failure);
+    }
   }
 
   /** Returns false if the mailbox is full. */
@@ -233,6 +241,21 @@ final class TaskHandle {
           TaskErrors.createUnavailableError(spec.id(), "has a full mailbox"));
     }
     return result;
+  }
+
+  CompletableFuture<ReadKeys.Response> readKeys(ReadKeys request, AtomicLong nodeImageBytes) {
+    if (!mailbox.isOpen()) {
+      throw TaskErrors.createUnavailableError(spec.id(), "is restoring");
+    }
+    if (queryGate == null) {
+      queryGate =
+          new QueryGate(
+              spec.id(),
+              services.getMainLoop(),
+              task.getQueries(),
+              Optional.ofNullable(findCheckpointLog()));
+    }
+    return queryGate.readKeys(request, nodeImageBytes);
   }
 
   void handleFencing(LogId id) {

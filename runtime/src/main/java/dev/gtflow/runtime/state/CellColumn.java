@@ -36,6 +36,13 @@ abstract class CellColumn extends UpdatedColumn {
     }
   }
 
+  /** Replaces a cell for the length of a read, and returns the previous one. */
+  byte @Nullable [] swapCell(int slot, byte @Nullable [] cell) {
+    byte[] previous = cells.get(slot);
+    cells.set(slot, cell);
+    return previous;
+  }
+
   /** Prefetches only if a good share of the previous batch has used this column. */
   @Override
   long prefetchCells(int[] slots, int slotCount) {

@@ -199,6 +199,21 @@ final class KeyCache {
     store.getWriter().markSelected(slot);
   }
 
+  /** Loads a key that is not in memory, without a change. Returns its slot, or -1 if it is new. */
+  int loadStoredKey(Text key) {
+    if (isComplete) {
+      return -1;
+    }
+    Lookup lookup = stored.createHeadLookup(key);
+    stored.runs().lookUp(lookup);
+    if (!lookup.isFound()) {
+      return -1;
+    }
+    int slot = ~store.insertKey(key);
+    readHead(slot, lookup.getValue(), lookup.getSchema());
+    return slot;
+  }
+
   /** Returns the slot of a scanned key, or its complement if this has loaded it. */
   int loadScannedKey(EntryCursor head) {
     int result = store.insertKey(toText(head.getKey()));

@@ -175,6 +175,23 @@ final class KeyTable {
         second == LONG_KEY_TAG ? Arrays.copyOfRange(key, offset, offset + length) : null);
   }
 
+  /**
+   * Returns the key's slot, or -1. {@link #findOrInsert} has its own loop, since records run it.
+   */
+  int findSlot(byte[] key, int offset, int length) {
+    long first = computeFirstWord(key, offset, length);
+    long second = computeSecondWord(key, offset, length);
+    int mask = index.length - 1;
+    for (int entry = hashKey(first, second) & mask; index[entry] != 0; entry = (entry + 1) & mask) {
+      int slot = (index[entry] & mask) - 1;
+      if (hasKeyWords(slot, first, second)
+          && (second != LONG_KEY_TAG || matchesLongKey(slot, key, offset, length))) {
+        return slot;
+      }
+    }
+    return -1;
+  }
+
   void remove(int slot) {
     int mask = index.length - 1;
     int gap = hashSlot(slot) & mask;

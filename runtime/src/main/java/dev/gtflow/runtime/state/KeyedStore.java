@@ -396,6 +396,22 @@ public final class KeyedStore {
     return table.isOccupied(slot);
   }
 
+  /** Runs {@code reader} on a slot without selecting it, so it must change nothing. */
+  <T> T readSlot(int slot, Supplier<T> reader) {
+    Supplier<@Nullable String> keySource = stringKeySource;
+    int previousSlot = currentSlot;
+    int previousRow = currentRow;
+    stringKeySource = () -> null;
+    selectMarkedSlot(slot);
+    try {
+      return reader.get();
+    } finally {
+      stringKeySource = keySource;
+      currentSlot = previousSlot;
+      currentRow = previousRow;
+    }
+  }
+
   ColumnSet getColumns() {
     return columns;
   }

@@ -6,6 +6,7 @@ import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks the keys used since the last checkpoint, and writes the changes of each {@link
@@ -55,6 +56,9 @@ final class SectionWriter {
   /** The count of the columns that a section has named since the last flush. */
   private int namedColumnCount;
 
+  /** Present only while the task is queried. */
+  private @Nullable DurableReader durableReader;
+
   @SuppressWarnings("UnusedVariable") // Keeps the prefetching loads from removal.
   private long loadedBits;
 
@@ -68,7 +72,14 @@ final class SectionWriter {
     this.writerId = writerId;
   }
 
+  void setDurableReader(@Nullable DurableReader reader) {
+    durableReader = reader;
+  }
+
   void markSelected(int slot) {
+    if (durableReader != null && !selectedSlots.get(slot)) {
+      durableReader.saveSlot(slot);
+    }
     selectedSlots.set(slot);
     rowDeltas.saveRow(slot);
   }
@@ -108,6 +119,9 @@ final class SectionWriter {
 
   /** Follows the emptying of a slot that is about to be freed. */
   void markFreed(int slot) {
+    if (durableReader != null) {
+      durableReader.markFreed(slot);
+    }
     rowDeltas.markCheckpointed(slot);
     boundSlots.remove(slot);
     loggedSlots.remove(slot);
@@ -137,6 +151,9 @@ final class SectionWriter {
 
   /** Returns a view that is valid until the next call. */
   Bytes writeChanges() {
+    if (durableReader != null) {
+      durableReader.finishSection();
+    }
     encoder.reset();
     encoder.writeUnsigned(FORMAT_VERSION);
     encoder.writeUnsigned(writerId);

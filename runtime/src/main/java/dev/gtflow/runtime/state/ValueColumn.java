@@ -90,6 +90,14 @@ final class ValueColumn<T> extends CellColumn implements ValueState<T>, Converti
     replace(slot, encoded == null ? null : converter.apply(encoded).toByteArray());
   }
 
+  @Override
+  byte @Nullable [] swapCell(int slot, byte @Nullable [] cell) {
+    if (cache != null) {
+      cache.remove(slot);
+    }
+    return super.swapCell(slot, cell);
+  }
+
   /** Sets a value, without counting that as a change. */
   void loadValue(int slot, Text encoded) {
     replace(slot, encoded.toByteArray());

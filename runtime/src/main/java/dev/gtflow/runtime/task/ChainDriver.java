@@ -16,6 +16,7 @@ import dev.gtflow.runtime.chain.OperatorChain;
 import dev.gtflow.runtime.chain.StateNames;
 import dev.gtflow.runtime.guard.JobThread;
 import dev.gtflow.runtime.monitor.TaskMonitor;
+import dev.gtflow.runtime.query.TaskQueries;
 import dev.gtflow.runtime.spec.TaskPhase;
 import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.BackgroundCheck;
@@ -72,6 +73,7 @@ public final class ChainDriver implements TaskComponent {
   private final EventLoop loop;
   private final ChainPorts ports;
   private final KeyedStore store;
+  private final TaskQueries queries;
   private final OperatorChain chain;
 
   private final Optional<DeferredRecords> deferredRecords;
@@ -98,7 +100,9 @@ public final class ChainDriver implements TaskComponent {
       LoadedJob code,
       ChainPorts ports,
       KeyedStore store,
-      TaskLoop loop) {
+      TaskLoop loop,
+      TaskQueries queries) {
+    this.queries = queries;
     this.loop = loop;
     this.ports = ports;
     graph = code.graph();
@@ -133,20 +137,22 @@ public final class ChainDriver implements TaskComponent {
     return store;
   }
 
-  KeyImage.Response accessState(KeyImage.Request request, String jobName) {
+  TaskQueries.Target getQueryTarget() {
+    return new TaskQueries.Target(graph, store);
+  }
+
+  KeyImage.Response replaceState(KeyImage.Request request, String jobName) {
     KeyImage.Response response =
-        KeyImage.accessImage(
+        KeyImage.replaceImage(
             store,
             graph.getStage(request.stageName()),
             chain.hasTimerCallback(request.stageName()),
             request);
-    if (request.replacement().isPresent()) {
-      LOG.warn(
-          "an administrator replaces the state of key 0x{} in stage {} of job {}",
-          HexFormat.of().formatHex(request.key().toArray()),
-          request.stageName(),
-          jobName);
-    }
+    LOG.warn(
+        "an administrator replaces the state of key 0x{} in stage {} of job {}",
+        HexFormat.of().formatHex(request.key().toArray()),
+        request.stageName(),
+        jobName);
     return response;
   }
 
@@ -251,6 +257,7 @@ public final class ChainDriver implements TaskComponent {
     for (int round = 1; !store.isCheckpointNeeded(); round++) {
       JobThread.awaitFreeHeap();
       boolean hasProgress = runRound();
+      queries.answerBetweenRecords();
       store.getLog().limitMemory();
       if (!store.getLog().tryWarmUp() && !hasProgress) {
         scheduleWakeUp();
@@ -321,6 +328,7 @@ public final class ChainDriver implements TaskComponent {
 
   @Override
   public void close() {
+    queries.close();
     chain.getCalls().close();
     store.close();
     selector.close();

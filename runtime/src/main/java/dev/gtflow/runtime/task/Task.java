@@ -31,6 +31,7 @@ import dev.gtflow.runtime.monitor.TaskMonitor;
 import dev.gtflow.runtime.monitor.TaskState;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.node.TaskErrors;
+import dev.gtflow.runtime.query.TaskQueries;
 import dev.gtflow.runtime.spec.TaskPhase;
 import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.StateMemory;
@@ -65,6 +66,7 @@ public final class Task implements TaskContext, ChannelContext {
   private final TaskClosure closure;
   private final PeerRanges peers;
   private final StateLoader loader;
+  private final TaskQueries queries;
   private final TaskParts parts = new TaskParts();
   private final PendingFlushes flushes = new PendingFlushes(this, parts);
 
@@ -92,6 +94,7 @@ public final class Task implements TaskContext, ChannelContext {
     loop = new TaskLoop(thread, services.getMainLoop(), this::makeProgress);
     failures = new TaskFailureHandler(spec.id(), lifecycle, loop, host, this::reportSuspension);
 
+    queries = new TaskQueries(spec, loop, () -> getOpenChain().getQueryTarget());
     monitor = new TaskMonitor(spec, loop.nowNanos());
     ports =
         new ChainPorts(
@@ -438,7 +441,7 @@ public final class Task implements TaskContext, ChannelContext {
             return;
           }
           ChainDriver driver =
-              new ChainDriver(spec, phase, code.join(), ports, loader.createStore(), loop);
+              new ChainDriver(spec, phase, code.join(), ports, loader.createStore(), loop, queries);
           addComponent(driver);
 
           addParticipant(SectionNames.KEYED_STATE, driver.getStore().getLog());
@@ -451,15 +454,24 @@ public final class Task implements TaskContext, ChannelContext {
   }
 
   /** Completes when a durable checkpoint covers the state that it returns. */
-  public CompletableFuture<KeyImage.Response> accessState(KeyImage.Request request) {
-    if (commits == null || chain == null || !isProcessing()) {
+  public CompletableFuture<KeyImage.Response> replaceState(KeyImage.Request request) {
+    var response = failures.guardReplacement(getOpenChain(), request, spec.job().name());
+    CompletableFuture<Void> committed = findCommits().orElseThrow().flush();
+    return committed.thenCombine(confirmOwnership(), (unused, confirmed) -> response);
+  }
+
+  /** Any thread may call this. */
+  public TaskQueries getQueries() {
+    return queries;
+  }
+
+  private ChainDriver getOpenChain() {
+    if (chain == null || !isProcessing()) {
       throw createNotProcessingError();
-    }
-    if (!phase.isOpen()) {
+    } else if (!phase.isOpen()) {
       throw TaskErrors.createUnavailableError(spec.id(), "is being reconfigured");
     }
-    var response = failures.guardStateAccess(chain, request, spec.job().name());
-    return commits.flush().thenCombine(confirmOwnership(), (committed, confirmed) -> response);
+    return chain;
   }
 
   CompletableFuture<Void> finishRestore() {
@@ -484,6 +496,9 @@ public final class Task implements TaskContext, ChannelContext {
 
   /** Runs after every action on the task's loop. */
   private void makeProgress() {
+    if (queries.hasWork()) {
+      runUserCode(queries::answerQueries);
+    }
     if (commits != null) {
       closure.makeProgress(commits);
     }

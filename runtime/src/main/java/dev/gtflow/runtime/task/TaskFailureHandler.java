@@ -66,9 +66,9 @@ final class TaskFailureHandler {
   }
 
   /** After an Error, the store may hold a partly loaded or edited key, so the task must fail. */
-  KeyImage.Response guardStateAccess(ChainDriver chain, KeyImage.Request request, String jobName) {
+  KeyImage.Response guardReplacement(ChainDriver chain, KeyImage.Request request, String jobName) {
     try {
-      return chain.accessState(request, jobName);
+      return chain.replaceState(request, jobName);
     } catch (Error e) {
       handleFailure("the access to a key's state failed", e);
       throw TaskErrors.createUnavailableError(task, "failed to access its state: " + e);

@@ -146,7 +146,14 @@ final class EventTimeChain implements ChainEnvironment, ChainOutput {
 
   Bytes accessState(String key, Optional<Bytes> replacement) {
     Stage stage = job.graph().getStage(stageName);
-    return KeyImage.accessImage(
+    KeyImage image = new KeyImage(stage, List.of());
+    if (replacement.isEmpty()) {
+      Bytes encodedKey = Bytes.encodeUtf8(key);
+      store.selectKey(encodedKey.array(), 0, encodedKey.length());
+      store.getEditHandler(stageName).exposeState();
+      return image.readImage(store);
+    }
+    return KeyImage.replaceImage(
             store,
             stage,
             /* hasTimerCallback= */ true,
@@ -154,8 +161,8 @@ final class EventTimeChain implements ChainEnvironment, ChainOutput {
                 new TaskId(0, 0, 0),
                 stageName,
                 Bytes.encodeUtf8(key),
-                KeyImage.createSchema(stage),
-                replacement,
+                image.getSchema(),
+                replacement.get(),
                 Optional.empty()))
         .image();
   }

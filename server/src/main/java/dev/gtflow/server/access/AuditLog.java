@@ -1,6 +1,5 @@
 package dev.gtflow.server.access;
 
-import dev.gtflow.protocol.admin.AccessState;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.ChangeNode;
 import dev.gtflow.protocol.admin.ChangeRange;
@@ -8,6 +7,7 @@ import dev.gtflow.protocol.admin.DeployJob;
 import dev.gtflow.protocol.admin.FlushJob;
 import dev.gtflow.protocol.admin.Operation;
 import dev.gtflow.protocol.admin.RepartitionJob;
+import dev.gtflow.protocol.admin.ReplaceState;
 import dev.gtflow.protocol.admin.TokenMessages;
 import dev.gtflow.protocol.admin.UpgradeJob;
 import dev.gtflow.protocol.backup.BackupMessages;
@@ -42,18 +42,16 @@ public final class AuditLog {
   }
 
   /** Any thread may call this. */
-  public static void recordStateAccess(Principal principal, AccessState request) {
-    if (request.replacementJson().isPresent()) {
-      writeLine(
-          principal,
-          "replace the state of key %s in stage %s of job %s"
-              .formatted(request.key(), request.stageName(), request.jobName()));
-    }
+  public static void recordReplacement(Principal principal, ReplaceState request) {
+    writeLine(
+        principal,
+        "replace the state of key %s in stage %s of job %s"
+            .formatted(request.key(), request.stageName(), request.jobName()));
   }
 
   void recordMessage(Principal principal, Message message) {
-    if (message instanceof AccessState request) {
-      recordStateAccess(principal, request);
+    if (message instanceof ReplaceState request) {
+      recordReplacement(principal, request);
       return;
     }
     String action = describeAction(message);

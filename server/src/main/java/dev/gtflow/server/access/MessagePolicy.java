@@ -2,7 +2,7 @@ package dev.gtflow.server.access;
 
 import dev.gtflow.api.internal.graph.SourceKeyRule;
 import dev.gtflow.api.internal.plan.JobEndpoints;
-import dev.gtflow.protocol.admin.AccessState;
+import dev.gtflow.client.admin.StateRoute;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.ChangeNode;
 import dev.gtflow.protocol.admin.ChangeRange;
@@ -15,6 +15,7 @@ import dev.gtflow.protocol.admin.FlushJob;
 import dev.gtflow.protocol.admin.GetNextJobId;
 import dev.gtflow.protocol.admin.GetStatus;
 import dev.gtflow.protocol.admin.RepartitionJob;
+import dev.gtflow.protocol.admin.ReplaceState;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.admin.TokenMessages;
 import dev.gtflow.protocol.admin.UpgradeJob;
@@ -38,6 +39,7 @@ import dev.gtflow.protocol.ingest.RetireProducerRequest;
 import dev.gtflow.protocol.ingest.SourcePartition;
 import dev.gtflow.protocol.ingest.WaitingInputReport;
 import dev.gtflow.protocol.net.Message;
+import dev.gtflow.protocol.query.ReadKeys;
 import dev.gtflow.protocol.read.FindOffset;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.read.TrimRequest;
@@ -130,16 +132,23 @@ public final class MessagePolicy {
         ListGroups.class,
         (caller, request) -> requireSink(caller, request.task(), request.sinkName()));
     addRule(
-        AccessState.class,
+        StateRoute.Request.class,
+        (caller, request) ->
+            caller.requireAccess(Access.READ_STATE, request.jobName(), request.stageName()));
+    addRule(
+        StateRoute.EncodeKeys.class,
+        (caller, request) ->
+            caller.requireAccess(Access.READ_STATE, request.jobName(), request.stageName()));
+    addRule(
+        ReadKeys.class,
         (caller, request) ->
             caller.requireAccess(
-                request.replacementJson().isPresent() ? Access.MANAGE : Access.READ_STATE,
-                request.jobName(),
-                request.stageName()));
+                Access.READ_STATE, getJobName(request.task().jobId()), request.stageName()));
   }
 
   private void addManagementRules() {
     addManagerRule(DeployJob.class, DeployJob::name);
+    addManagerRule(ReplaceState.class, ReplaceState::jobName);
     addManagerRule(FindJob.class, FindJob::name);
     addManagerRule(BackupMessages.BeginRestore.class, BackupMessages.BeginRestore::name);
     addJobIdRule(UpgradeJob.class, request -> request.job().jobId());

@@ -18,18 +18,25 @@ import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.internal.evolution.ScalarText;
 import dev.gtflow.api.internal.graph.Stage;
-import dev.gtflow.api.internal.graph.StageKind;
-import dev.gtflow.api.internal.plan.ChainPlan;
-import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.LoadedJob;
+import dev.gtflow.client.KeyState;
 import dev.gtflow.client.RecordJsonWriter;
-import dev.gtflow.protocol.admin.AccessState;
+import dev.gtflow.client.admin.StateDirectory;
+import dev.gtflow.client.admin.StateRoute;
 import dev.gtflow.protocol.admin.AdminErrors;
+import dev.gtflow.protocol.admin.ReplaceState;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.net.Futures;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.query.ReadKeys;
 import dev.gtflow.protocol.range.RangeLookup;
+import dev.gtflow.protocol.range.RangeMap;
+import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.runtime.chain.KeyImage;
@@ -38,12 +45,16 @@ import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import java.io.IOException;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
-/** Reads and replaces a key's state as JSON, through the task that owns the key. */
+/** Gives readers of state their routes, and replaces a key's state through its task. */
 public final class StateService {
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
   private static final long PREPARATION_TIMEOUT_NANOS = SECONDS.toNanos(2);
@@ -91,10 +102,32 @@ public final class StateService {
     this.services = services;
   }
 
+  /** Registers the requests of clients. */
+  public void serveRequests() {
+    Messenger messenger = services.messenger();
+    messenger.serve(ReplaceState.class, Permission.ADMIN, (peer, request) -> replaceState(request));
+    messenger.serve(
+        StateRoute.Request.class, Permission.ADMIN, (peer, request) -> findRoute(request));
+    messenger.serve(
+        StateRoute.EncodeKeys.class, Permission.ADMIN, (peer, request) -> encodeKeys(request));
+  }
+
+  /** Returns what this node's own readers of state need. */
+  public StateDirectory getDirectory() {
+    return new StateDirectory(
+        services.getMainLoop(), services.messenger(), this::findRoute, this::encodeKeys);
+  }
+
   /** Any thread may call this. */
-  public CompletableFuture<AccessState.Response> accessState(AccessState request) {
+  public CompletableFuture<ReplaceState.Response> replaceState(ReplaceState request) {
     return CompletableFuture.completedFuture(request)
-        .thenComposeAsync(this::prepareCall, services.getMainLoop())
+        .thenComposeAsync(
+            unused ->
+                callWithJob(
+                    viewRefresher.get(),
+                    request.jobName(),
+                    (job, code) -> translateRequest(request, job, code)),
+            services.getMainLoop())
         .thenCompose(
             call ->
                 services
@@ -114,105 +147,176 @@ public final class StateService {
                         cause -> {
                           throw request.convertFailure(cause);
                         })
-                    .thenApply(response -> printImage(call.schema(), response.image())));
+                    .thenApply(
+                        response ->
+                            new ReplaceState.Response(
+                                new KeyState(call.schema(), response.image()).toJson())));
+  }
+
+  private CompletableFuture<StateRoute> findRoute(StateRoute.Request request) {
+    return callWithJob(
+        viewRefresher.get(), request.jobName(), (job, code) -> createRoute(request, job, code));
+  }
+
+  /** The caller has a route, with which it compares the schema, so any view of the job serves. */
+  private CompletableFuture<StateRoute.EncodedKeys> encodeKeys(StateRoute.EncodeKeys request) {
+    boolean isKnown =
+        services
+            .cluster()
+            .findJob(request.jobName())
+            .flatMap(
+                job ->
+                    JobDefinitions.decodeDefinition(job)
+                        .plan()
+                        .graph()
+                        .findStage(request.stageName()))
+            .isPresent();
+    return callWithJob(
+        isKnown ? CompletableFuture.completedFuture(null) : viewRefresher.get(),
+        request.jobName(),
+        (job, code) -> {
+          Stage stage = code.graph().getStage(request.stageName());
+          if (stage.key().isEmpty() || request.keys().size() > ReadKeys.MAX_KEY_COUNT) {
+            throw new IllegalArgumentException("the stage has no key, or the request too many");
+          }
+          return new StateRoute.EncodedKeys(
+              stage.key().get().schema(),
+              request.keys().stream().map(text -> tryEncodeKey(code, stage, text)).toList());
+        });
   }
 
   /**
-   * A restarted or lagging node may not know the job. Only the job's code has the key's codec, and
-   * the states that built-in operators have gained since the deploy.
+   * A restarted or lagging node may not know the job until {@code refresh} completes. Only the
+   * job's code has the key's codec, and the states that built-in operators have gained since the
+   * deploy.
    */
-  private CompletableFuture<KeyImage.Request> prepareCall(AccessState request) {
-    CompletableFuture<KeyImage.Request> call =
-        viewRefresher
-            .get()
-            .thenApply(refreshed -> getJob(request))
+  private <T> CompletableFuture<T> callWithJob(
+      CompletableFuture<Void> refresh, String jobName, BiFunction<JobInfo, LoadedJob, T> action) {
+    CompletableFuture<T> call =
+        refresh
+            .thenApply(refreshed -> getJob(jobName))
             .thenCompose(
                 job ->
                     codeLoader
                         .loadJob(job)
                         .thenApplyAsync(
-                            code -> translateRequest(request, job, code), services.getMainLoop()));
-    services
-        .getMainLoop()
-        .schedule(
-            PREPARATION_TIMEOUT_NANOS,
-            () ->
-                call.completeExceptionally(
-                    Retries.createUnavailable(
-                        "this node cannot load job \"" + request.jobName() + "\" yet")));
-    return call;
+                            code -> {
+                              try {
+                                return action.apply(job, code);
+                              } catch (IllegalArgumentException e) {
+                                throw new RequestException(
+                                    AdminErrors.INVALID_REQUEST, String.valueOf(e.getMessage()));
+                              }
+                            },
+                            services.getMainLoop()));
+    CompletableFuture<T> result =
+        call.whenCompleteAsync((value, cause) -> {}, services.getMainLoop());
+    Cancellable timeout =
+        services
+            .getMainLoop()
+            .schedule(
+                PREPARATION_TIMEOUT_NANOS,
+                () ->
+                    result.completeExceptionally(
+                        Retries.createUnavailable(
+                            "this node cannot load job \"" + jobName + "\" yet")));
+    Futures.onCompletion(result, (value, cause) -> timeout.cancel());
+    return result;
   }
 
-  private JobInfo getJob(AccessState request) {
+  private JobInfo getJob(String jobName) {
     return services
         .cluster()
-        .findJob(request.jobName())
+        .findJob(jobName)
         .orElseThrow(
             () ->
                 new RequestException(
-                    AdminErrors.UNKNOWN_JOB, "no job is named \"" + request.jobName() + "\""));
+                    AdminErrors.UNKNOWN_JOB, "no job is named \"" + jobName + "\""));
+  }
+
+  private StateRoute createRoute(StateRoute.Request request, JobInfo job, LoadedJob code) {
+    Stage stage = code.graph().getStage(request.stageName());
+    KeyImage image = new KeyImage(stage, request.stateNames());
+    int groupId = getGroupId(job, stage);
+    RangeMap ranges = job.getRangeMap(groupId);
+    Map<Integer, Peer> owners = new TreeMap<>();
+    for (RangeMap.Entry entry : ranges.entries()) {
+      services
+          .cluster()
+          .findOwnerAddress(new TaskId(job.id(), groupId, entry.partition()))
+          .ifPresent(owner -> owners.put(entry.partition(), owner));
+    }
+    return new StateRoute(
+        job.id(),
+        job.version(),
+        groupId,
+        ranges,
+        owners,
+        stage.key().orElseThrow().schema(),
+        hasBareKeys(code, stage),
+        image.getSchema(),
+        image.computeSchemaChecksum());
   }
 
   private static KeyImage.Request translateRequest(
-      AccessState request, JobInfo job, LoadedJob code) {
+      ReplaceState request, JobInfo job, LoadedJob code) {
+    Stage stage = code.graph().getStage(request.stageName());
+    Schema schema = new KeyImage(stage, List.of()).getSchema();
+    Bytes key = encodeKey(code, stage, request.key());
+    int groupId = getGroupId(job, stage);
+    int hash = Partitioner.computeRoutingHash(key.array(), key.offset(), key.length());
+    TaskId task =
+        new TaskId(
+            job.id(), groupId, new RangeLookup(job.getRangeMap(groupId)).selectPartition(hash));
+    if (!(parseJson(request.json()) instanceof ObjectNode replacement)) {
+      throw new IllegalArgumentException("the state must be one JSON object");
+    }
+    Optional<Integer> version =
+        Optional.ofNullable(replacement.remove("version"))
+            .map(text -> HexFormat.fromHexDigits(text.asText()));
+    Encoder image = new Encoder();
+    JsonEncoder.writeValue(schema, replacement, image);
+    return new KeyImage.Request(
+        task, stage.name(), key, schema, Bytes.wrap(image.toByteArray()), version);
+  }
+
+  private static int getGroupId(JobInfo job, Stage stage) {
+    return JobDefinitions.decodeDefinition(job).plan().getChainOf(stage.name()).groupId();
+  }
+
+  private static StateRoute.EncodedKey tryEncodeKey(LoadedJob code, Stage stage, String text) {
     try {
-      ExecutionPlan plan = JobDefinitions.decodeDefinition(job).plan();
-      Stage stage = code.graph().getStage(request.stageName());
-      if (stage.key().isEmpty()
-          || stage.kind() == StageKind.SOURCE
-          || stage.kind() == StageKind.SINK) {
-        throw new IllegalArgumentException("stage \"" + stage.name() + "\" has no keyed state");
-      }
-      Bytes key =
-          encodeKey(
-              Objects.requireNonNull(code.getCode(stage.name()).keyCodec()),
-              stage.key().get().schema(),
-              request.key());
-      ChainPlan chain = plan.getChainOf(stage.name());
-      TaskId task =
-          new TaskId(
-              job.id(),
-              chain.groupId(),
-              new RangeLookup(job.getRangeMap(chain.groupId()))
-                  .selectPartition(
-                      Partitioner.computeRoutingHash(key.array(), key.offset(), key.length())));
-      Schema schema = KeyImage.createSchema(stage);
-      if (request.replacementJson().isEmpty()) {
-        return new KeyImage.Request(
-            task, stage.name(), key, schema, Optional.empty(), Optional.empty());
-      }
-      if (!(Json.parseJson(request.replacementJson().get()) instanceof ObjectNode replacement)) {
-        throw new IllegalArgumentException("the state must be one JSON object");
-      }
-      Optional<Integer> version =
-          Optional.ofNullable(replacement.remove("version"))
-              .map(text -> HexFormat.fromHexDigits(text.asText()));
-      Encoder image = new Encoder();
-      JsonEncoder.writeValue(schema, replacement, image);
-      return new KeyImage.Request(
-          task, stage.name(), key, schema, Optional.of(Bytes.wrap(image.toByteArray())), version);
-    } catch (IllegalArgumentException | IOException e) {
-      throw new RequestException(AdminErrors.INVALID_REQUEST, String.valueOf(e.getMessage()));
+      return new StateRoute.EncodedKey(encodeKey(code, stage, text), Optional.empty());
+    } catch (IllegalArgumentException e) {
+      return new StateRoute.EncodedKey(Bytes.EMPTY, Optional.of(String.valueOf(e.getMessage())));
     }
   }
 
-  private static Bytes encodeKey(Codec<?> codec, Schema schema, String text) throws IOException {
+  private static Bytes encodeKey(LoadedJob code, Stage stage, String text) {
+    Schema schema = stage.key().orElseThrow().schema();
     Encoder key = new Encoder();
     if (schema.fields().isEmpty()) {
       ScalarText.writeValue(schema, text, key);
     } else {
-      JsonEncoder.writeValue(schema, Json.parseJson(text), key);
+      JsonEncoder.writeValue(schema, parseJson(text), key);
     }
     Bytes field = Bytes.wrap(key.toByteArray());
-    // A custom codec without a record form of its own keeps the length.
-    return (schema.isByteSequence() && Codecs.normalize(codec).equals(codec))
-        ? new WireReader(field).readBytes()
-        : field;
+    return hasBareKeys(code, stage) ? new WireReader(field).readBytes() : field;
   }
 
-  private static AccessState.Response printImage(Schema schema, Bytes image) {
-    String members = RecordJsonWriter.formatExactly(schema, image).substring(1);
-    return new AccessState.Response(
-        "{\"version\":\"" + HexFormat.of().toHexDigits(image.computeChecksum()) + "\"," + members);
+  /** A custom codec without a record form of its own keeps the length. */
+  private static boolean hasBareKeys(LoadedJob code, Stage stage) {
+    Codec<?> codec = Objects.requireNonNull(code.getCode(stage.name()).keyCodec());
+    return stage.key().orElseThrow().schema().isByteSequence()
+        && Codecs.normalize(codec).equals(codec);
+  }
+
+  /** Parses JSON whose numbers stay text, or throws an {@link IllegalArgumentException}. */
+  public static JsonNode parseJson(String text) {
+    try {
+      return Json.parseJson(text);
+    } catch (IOException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
   }
 }

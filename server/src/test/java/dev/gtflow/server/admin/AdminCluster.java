@@ -6,10 +6,13 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.client.AsyncReader;
+import dev.gtflow.client.AsyncStateReader;
 import dev.gtflow.client.Cursor;
+import dev.gtflow.client.KeyState;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.admin.AdminClient;
+import dev.gtflow.client.admin.StateDirectory;
 import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.admin.ClusterStatus;
@@ -256,5 +259,17 @@ public final class AdminCluster {
     LoadedJob loaded = Jobs.build(job, parameters);
     loadedJobs.add(loaded);
     return loaded;
+  }
+
+  /** Queries one key with a new reader. */
+  public CompletableFuture<KeyState> readState(String stageName, String key) {
+    return readState(admin.getStateDirectory(), stageName, key);
+  }
+
+  public static CompletableFuture<KeyState> readState(
+      StateDirectory directory, String stageName, String key) {
+    return CompletableFuture.completedFuture(
+            new AsyncStateReader(directory, JOB, stageName, List.of()))
+        .thenComposeAsync(reader -> reader.readState(key), directory.loop());
   }
 }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.client.Cursor;
-import dev.gtflow.protocol.admin.AccessState;
+import dev.gtflow.protocol.admin.ReplaceState;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.runtime.spec.TaskSettings;
@@ -141,10 +141,13 @@ class MigrationTest {
   }
 
   private static String accessState(AdminCluster cluster, Optional<String> replacement) {
+    if (replacement.isEmpty()) {
+      return cluster.awaitResult(cluster.readState("number", "a")).toJson();
+    }
     return cluster
         .awaitResult(
-            cluster.admin.accessState(
-                new AccessState(AdminCluster.JOB, "number", "a", replacement)))
+            cluster.admin.replaceState(
+                new ReplaceState(AdminCluster.JOB, "number", "a", replacement.get())))
         .json();
   }
 

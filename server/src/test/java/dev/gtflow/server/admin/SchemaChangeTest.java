@@ -17,7 +17,6 @@ import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.operator.Output;
 import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
-import dev.gtflow.protocol.admin.AccessState;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.runtime.spec.TaskSettings;
@@ -418,10 +417,6 @@ class SchemaChangeTest {
   }
 
   private String getState() {
-    return cluster
-        .awaitResult(
-            cluster.admin.accessState(
-                new AccessState(AdminCluster.JOB, "store", "a", Optional.empty())))
-        .json();
+    return cluster.awaitResult(cluster.readState("store", "a")).toJson();
   }
 }

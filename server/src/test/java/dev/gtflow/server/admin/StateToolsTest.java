@@ -19,7 +19,7 @@ import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.operator.Output;
 import dev.gtflow.api.state.ValueState;
-import dev.gtflow.protocol.admin.AccessState;
+import dev.gtflow.protocol.admin.ReplaceState;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.runtime.spec.TaskSettings;
@@ -151,11 +151,8 @@ class StateToolsTest {
     assertThatThrownBy(
             () ->
                 cluster.awaitResult(
-                    cluster
-                        .getNode("a")
-                        .createStateService()
-                        .accessState(
-                            new AccessState(AdminCluster.JOB, "store", "a", Optional.empty()))))
+                    AdminCluster.readState(
+                        cluster.getNode("a").createStateService().getDirectory(), "store", "a")))
         .matches(failure -> RequestException.from(failure).isTransient());
     assertThatThrownBy(() -> cluster.awaitResult(cluster.admin.listJobs()))
         .hasMessageContaining("the jobs are unknown");
@@ -212,16 +209,11 @@ class StateToolsTest {
   }
 
   private static String getState(AdminCluster cluster, String key) {
-    return cluster
-        .awaitResult(
-            cluster.admin.accessState(
-                new AccessState(AdminCluster.JOB, "store", key, Optional.empty())))
-        .json();
+    return cluster.awaitResult(cluster.readState("store", key)).toJson();
   }
 
   private static void setState(AdminCluster cluster, String key, String json) {
     cluster.awaitResult(
-        cluster.admin.accessState(
-            new AccessState(AdminCluster.JOB, "store", key, Optional.of(json))));
+        cluster.admin.replaceState(new ReplaceState(AdminCluster.JOB, "store", key, json)));
   }
 }

@@ -87,6 +87,11 @@ public final class BroadcastJoinOperator<K, T, U, J, R>
   }
 
   @Override
+  public boolean hasUnexposedState() {
+    return events.hasUnexposedState();
+  }
+
+  @Override
   public void exposeState() {
     events.exposeState();
   }

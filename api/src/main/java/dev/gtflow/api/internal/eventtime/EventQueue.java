@@ -138,6 +138,10 @@ final class EventQueue<T> {
     return true;
   }
 
+  boolean hasUnexposedEvents() {
+    return runs.peekFirst() != null;
+  }
+
   /** Empties the runs into a declared list, or fills that beyond what the state tools accept. */
   void exposeEvents() {
     long byteCount = 0;

@@ -98,6 +98,11 @@ public final class EventWindowOperator<K, T, A, R>
   }
 
   @Override
+  public boolean hasUnexposedState() {
+    return openWindows.hasUnexposedEvents();
+  }
+
+  @Override
   public void exposeState() {
     openWindows.exposeEvents();
   }

@@ -105,6 +105,12 @@ public final class SortingOperator<K, A, B>
   }
 
   @Override
+  public boolean hasUnexposedState() {
+    return first.queue.hasUnexposedEvents()
+        || (second != null && second.queue.hasUnexposedEvents());
+  }
+
+  @Override
   public void exposeState() {
     first.queue.exposeEvents();
     if (second != null) {

@@ -8,6 +8,11 @@ public interface StateEditHandler {
   /** Moves the records of the selected key's {@link InternalStates} into its declared states. */
   default void exposeState() {}
 
+  /** Returns whether {@link #exposeState} would change anything. */
+  default boolean hasUnexposedState() {
+    return false;
+  }
+
   /** Runs {@code edit} on the selected, encoded {@code key}. An exception refuses and undoes it. */
   void editState(byte[] key, Runnable edit);
 }

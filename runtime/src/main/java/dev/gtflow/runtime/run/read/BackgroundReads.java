@@ -93,6 +93,17 @@ public final class BackgroundReads {
     startQueuedBatches();
   }
 
+  /**
+   * Loads the pages that attempts without a callback have missed, for a reader that never blocks.
+   * The future completes on any thread, or never if a run is released. Its result makes those pages
+   * the most recent ones.
+   */
+  public CompletableFuture<Runnable> loadMissedPages() {
+    List<Span> spans = source.takePostponedPages();
+    Batch batch = new Batch(spans, List.of(), fetcher.fetchPages(spans));
+    return batch.pages.thenApply(pages -> () -> addPages(batch));
+  }
+
   /** Returns whether pages wait for their turn, so that further attempts would gain nothing. */
   public boolean isSaturated() {
     return !queuedBatches.isEmpty();
@@ -123,10 +134,14 @@ public final class BackgroundReads {
       loadingBatches.remove(index);
       loadingPageCount -= batch.spans.size();
       startQueuedBatches();
-      if (!batch.isObsolete()) {
-        source.addPages(batch.spans, batch.pages.join());
-      }
+      addPages(batch);
       batch.callbacks.forEach(Runnable::run);
+    }
+  }
+
+  private void addPages(Batch batch) {
+    if (!batch.isObsolete()) {
+      source.addPages(batch.spans, batch.pages.join());
     }
   }
 

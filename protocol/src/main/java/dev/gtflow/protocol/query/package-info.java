@@ -1,0 +1,2 @@
+/** Queries of committed keyed state. */
+package dev.gtflow.protocol.query;

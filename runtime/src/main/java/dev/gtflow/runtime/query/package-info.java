@@ -1,0 +1,2 @@
+/** Answers queries of committed keyed state, on a task's loop and between its records. */
+package dev.gtflow.runtime.query;
