@@ -76,6 +76,8 @@ enum Feature {
   GROUP_COMMIT("server.group.ReaderGroup#tryCommit"),
   GROUP_SLICE_JOIN("client.RangeCursors#joinCursors"),
   GROUP_SUPERSEDED("protocol.group.GroupErrors#createSupersededError"),
+  QUERY_UNDO("runtime.state.SectionUndo#swapContent"),
+  QUERY_PAGE_LOAD("runtime.run.read.BackgroundReads#loadMissedPages"),
   BROADCAST_TABLE("runtime.chain.MarkTracker#storeRow");
 
   /** Features that some run of a large batch must reach together. */
@@ -105,6 +107,8 @@ enum Feature {
           Set.of(CHAINED_IMPORT, BACKUP_RESTORE),
           Set.of(GROUP_SUPERSEDED, GROUP_SLICE_JOIN, PARENT_IMPORT),
           Set.of(GROUP_SUPERSEDED, STATE_IMPORT),
+          Set.of(QUERY_UNDO, PARENT_IMPORT, STATE_MIGRATION),
+          Set.of(QUERY_PAGE_LOAD, KEY_EVICTION, RUN_SHARING),
           Set.of(BROADCAST_TABLE, STATE_MIGRATION));
 
   /** A method of any signature. */

@@ -2,6 +2,7 @@ package dev.gtflow.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.simulation.JobHistory.SinkRead;
 import dev.gtflow.simulation.jobs.GeneratedInput;
@@ -9,6 +10,7 @@ import dev.gtflow.simulation.jobs.GeneratedJob;
 import dev.gtflow.simulation.jobs.GeneratedJob.SinkModel;
 import dev.gtflow.simulation.jobs.Item;
 import dev.gtflow.simulation.jobs.KeyModel;
+import dev.gtflow.simulation.jobs.ProgramStates;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -19,18 +21,24 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 
 /** Compares each record of a {@link GeneratedJob} with its key's model, when it is first read. */
-final class GeneratedJobHistory implements JobHistory {
+final class GeneratedJobHistory implements JobHistory, StateModel {
   private final GeneratedInput input;
   private final Map<String, SinkCheck> checksBySink = new TreeMap<>();
 
   /** The last acknowledged sequence number of each key, for each source. */
   private final Map<String, long[]> acknowledgedSequences = new LinkedHashMap<>();
 
-  GeneratedJobHistory(Map<String, SinkModel> sinkModels, GeneratedInput input) {
+  private final Map<String, GeneratedJob.ProgramStage> programStages;
+  private final Map<List<String>, ProgramStates> statesByStageAndKey = new HashMap<>();
+
+  GeneratedJobHistory(GeneratedJob job, GeneratedInput input) {
+    programStages = job.getProgramStages();
     this.input = input;
-    sinkModels.forEach((name, model) -> checksBySink.put(name, new SinkCheck(name, model)));
+    job.getSinkModels()
+        .forEach((name, model) -> checksBySink.put(name, new SinkCheck(name, model)));
   }
 
   @Override
@@ -118,6 +126,48 @@ final class GeneratedJobHistory implements JobHistory {
       }
     }
     return Optional.empty();
+  }
+
+  @Override
+  public Optional<StateModel> findStateModel() {
+    return Optional.of(this);
+  }
+
+  @Override
+  public List<String> listQueriedStages() {
+    return List.copyOf(programStages.keySet());
+  }
+
+  @Override
+  public String drawKey(RandomGenerator random) {
+    return input.drawKey(random.nextBoolean() ? "" : "k", random);
+  }
+
+  @Override
+  public Map<String, Integer> collectFlushedSequences(String stageName) {
+    Map<String, Integer> sequences = new HashMap<>();
+    if (!requireNonNull(programStages.get(stageName)).awaitsIdleTimer()) {
+      acknowledgedSequences.forEach((key, counts) -> sequences.put(key, (int) findMinimum(counts)));
+    }
+    return sequences;
+  }
+
+  @Override
+  public int findSequence(String stageName, String key, JsonNode state, int minSequence) {
+    ProgramStates states =
+        statesByStageAndKey.computeIfAbsent(
+            List.of(stageName, key),
+            unused ->
+                new ProgramStates(requireNonNull(programStages.get(stageName)).inputStepIndex()));
+    input.findModel(key).ifPresent(states::addInput);
+    return states
+        .findSequence(state, minSequence)
+        .orElseThrow(
+            () ->
+                new Violation(
+                    "a query of %s in %s returned a state that the model has only before line %d (at %s), or never: %.500s"
+                        .formatted(
+                            key, stageName, minSequence, states.findSequence(state, 0), state)));
   }
 
   private long findMinimum(long[] sequences) {

@@ -69,7 +69,7 @@ final class GeneratedJobSpec implements JobSpec {
 
   @Override
   public JobHistory createHistory(Simulator simulator) {
-    return new GeneratedJobHistory(model.getSinkModels(), input);
+    return new GeneratedJobHistory(model, input);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.gtflow.simulation;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.simulation.JobHistory.SinkRead;
 import java.util.ArrayList;
@@ -11,10 +12,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** The history of a {@link ChannelTypesJob}, whose sinks must agree on every stamp. */
-final class History implements JobHistory {
+final class History implements JobHistory, StateModel {
   private record InputId(String key, long sequence) {
     static InputId parseLine(String line) {
       String[] fields = line.split(",", -1);
@@ -25,6 +27,8 @@ final class History implements JobHistory {
   private final Map<String, Integer> sentCountByKey = new HashMap<>();
   private final Map<String, Integer> acknowledgedCountByKey = new TreeMap<>();
   private final Map<InputId, StampedEvent> eventsByInput = new HashMap<>();
+  private final Map<InputId, Long> queriedStamps = new HashMap<>();
+  private final Map<String, Integer> readCountByKey = new HashMap<>();
   private final Map<Sink, SinkHistory> sinks = new EnumMap<>(Sink.class);
 
   private final Map<String, List<Long>> sendNanosByKey = new TreeMap<>();
@@ -124,6 +128,58 @@ final class History implements JobHistory {
     return Optional.empty();
   }
 
+  @Override
+  public Optional<StateModel> findStateModel() {
+    return Optional.of(this);
+  }
+
+  @Override
+  public List<String> listQueriedStages() {
+    return List.of("stamp");
+  }
+
+  @Override
+  public String drawKey(RandomGenerator random) {
+    List<String> keys = List.copyOf(getKeys());
+    int index = random.nextInt(keys.size() + 1);
+    return index < keys.size() ? keys.get(index) : "unused";
+  }
+
+  @Override
+  public Map<String, Integer> collectFlushedSequences(String stageName) {
+    return Map.copyOf(acknowledgedCountByKey);
+  }
+
+  @Override
+  public int getReadSequence(String key) {
+    return readCountByKey.getOrDefault(key, 0);
+  }
+
+  /** A stamp is random, so one that was not committed differs from that of the repeated line. */
+  @Override
+  public int findSequence(String stageName, String key, JsonNode state, int minSequence) {
+    int sequence = Stamper.getQueriedSequence(state);
+    if (sequence < minSequence || sequence > sentCountByKey.getOrDefault(key, 0)) {
+      throw new Violation(
+          "a query of "
+              + key
+              + " returned "
+              + state
+              + " after line "
+              + minSequence
+              + " was committed");
+    }
+    InputId input = new InputId(key, sequence);
+    long stamp = state.get("last").asLong();
+    StampedEvent event = eventsByInput.get(input);
+    if (queriedStamps.computeIfAbsent(input, unused -> stamp) != stamp
+        || (event != null && event.stamp() != stamp)) {
+      throw new Violation(
+          "a query of " + key + " returned " + state + ", but the line has another stamp");
+    }
+    return sequence;
+  }
+
   private long getNowNanos() {
     return retentionClock.map(LongSupplier::getAsLong).orElse(0L);
   }
@@ -137,6 +193,11 @@ final class History implements JobHistory {
     if (other != null && !other.equals(event)) {
       throw new Violation(sink + " has " + event + ", but a reader has seen " + other);
     }
+    Long queriedStamp = queriedStamps.get(new InputId(event.key(), event.sequence()));
+    if (queriedStamp != null && queriedStamp != event.stamp()) {
+      throw new Violation(sink + " has " + event + ", but a query returned stamp " + queriedStamp);
+    }
+    readCountByKey.merge(event.key(), (int) event.sequence(), Math::max);
     StampedEvent previous = eventsByInput.get(new InputId(event.key(), event.sequence() - 1));
     if (previous != null && previous.stamp() != event.previousStamp()) {
       throw new Violation(sink + " has " + event + ", which does not follow " + previous);

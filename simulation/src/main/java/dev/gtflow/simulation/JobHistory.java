@@ -54,6 +54,11 @@ interface JobHistory {
   /** Returns the least number of records that the sink has after a flush that starts now. */
   long countFlushedRecords(String sinkName);
 
+  /** Returns empty if the job's state has no model. */
+  default Optional<StateModel> findStateModel() {
+    return Optional.empty();
+  }
+
   /** Describes output of acknowledged input that no reader has seen. */
   Optional<String> findMissingOutput();
 }

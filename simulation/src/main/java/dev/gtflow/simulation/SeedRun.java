@@ -63,6 +63,9 @@ final class SeedRun {
     if (random.nextBoolean()) {
       workload.enableReaderGroup();
     }
+    if (random.nextBoolean()) {
+      workload.enableQueries();
+    }
     injector = new FaultInjector(simulator, workload);
     schedule = injector.getSchedule();
   }
@@ -107,6 +110,7 @@ final class SeedRun {
     workload.auditState();
     long recordCount = workload.verifyStoredOutput();
     workload.verifyReaderGroup();
+    workload.verifyQueries();
     recordFeatureIf(workload.awaitRangeChanges() >= 100, Feature.HUNDRED_RANGE_CHANGES);
     if (faults.contains(Fault.CLUSTER_RESTORE)) {
       new ClusterRestore(schedule.getSimulator(), schedule.getWorkload())

@@ -1,5 +1,6 @@
 package dev.gtflow.simulation;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.operator.Emitter;
@@ -45,6 +46,25 @@ final class Stamper implements OneInputOperator<Text> {
 
   static String[] splitLine(Text line) {
     return line.toString().split(",", -1);
+  }
+
+  /** Returns the line count in a queried {@code state}, whose copies must all agree. */
+  static int getQueriedSequence(JsonNode state) {
+    int sequence = state.get("row").path(Field.RECORD_COUNT.name()).asInt();
+    int count = Math.min(sequence, HISTORY_LENGTH);
+    JsonNode recent = state.get("recent");
+    boolean isConsistent =
+        recent.size() == count
+            && state.get("by-sequence").size() == count
+            && state.get("row").path(Field.LAST_STAMP.name()).asLong() == state.get("last").asLong()
+            && recent.path(count - 1).asLong() == state.get("last").asLong();
+    for (JsonNode entry : state.get("by-sequence")) {
+      isConsistent &= entry.get(1).equals(recent.get(entry.get(0).asInt() - sequence + count - 1));
+    }
+    if (!isConsistent) {
+      throw new Violation("a query returned parts of several versions: " + state);
+    }
+    return sequence;
   }
 
   @Override

@@ -63,6 +63,7 @@ final class Workload {
   private @Nullable PartitionReaders partitionReaders;
   private @Nullable TokenRotator tokenRotator;
   private @Nullable GroupMembers groupMembers;
+  private @Nullable QueryClients queries;
   private @Nullable ReaderClient reader;
   private @Nullable HttpProducerClient httpProducer;
   private Optional<KafkaProducerClient> kafkaProducer = Optional.empty();
@@ -70,6 +71,7 @@ final class Workload {
   private long slowdownEndNanos;
   private long checkCount;
   private boolean hasReaderGroup;
+  private boolean hasQueries;
 
   /** Starts the cluster and the deployment. The clients attach once that has finished. */
   Workload(Simulator simulator, ClusterShape shape) {
@@ -209,6 +211,24 @@ final class Workload {
     }
   }
 
+  /** Adds queries of the job's state to the clients that attach. */
+  void enableQueries() {
+    hasQueries = true;
+  }
+
+  /** Follows the last flush, and requires each client of queries to get an answer. */
+  void verifyQueries() {
+    if (queries != null) {
+      queries.setSuspended(false);
+      waitUntilClear(queries::findUnansweredClient, FaultSchedule.PROGRESS_TIMEOUT);
+      queries.stopQueries();
+    }
+  }
+
+  private Runnable prepareFlush() {
+    return queries == null ? () -> {} : queries.prepareFlush();
+  }
+
   private void stopRangeChanges() {
     rangeChangers.forEach(RangeChanger::stopChanges);
   }
@@ -310,8 +330,13 @@ final class Workload {
         history.listSinks().stream().collect(toMap(sink -> sink, history::countFlushedRecords));
     Runnable startReader =
         () -> new ReaderClient(cluster, history, ReaderOptions.TO_END, minRecordCounts);
+    Runnable recordFlush = prepareFlush();
     administrator.flushJob(
-        OPERATION_TIMEOUT.multipliedBy(3), () -> simulator.schedule(0, startReader));
+        OPERATION_TIMEOUT.multipliedBy(3),
+        () -> {
+          recordFlush.run();
+          simulator.schedule(0, startReader);
+        });
   }
 
   /** Kills every client process, the administrator's too. */
@@ -340,6 +365,7 @@ final class Workload {
   void resumeInput() {
     inputs.forEach(ProducerInput::resumeInput);
     Optional.ofNullable(groupMembers).ifPresent(members -> members.setSuspended(false));
+    Optional.ofNullable(queries).ifPresent(clients -> clients.setSuspended(false));
   }
 
   /** Requires all input, and new lines for every task, to reach every sink's reader in time. */
@@ -351,6 +377,7 @@ final class Workload {
   void finishInput(Duration timeout, Supplier<Optional<String>> otherObstacle) {
     stopRangeChanges();
     Optional.ofNullable(groupMembers).ifPresent(members -> members.setSuspended(true));
+    Optional.ofNullable(queries).ifPresent(clients -> clients.setSuspended(true));
     inputs.forEach(ProducerInput::finishInput);
     awaitOutput(timeout, otherObstacle);
   }
@@ -382,7 +409,7 @@ final class Workload {
 
   /** Reads every sink again from its start, and returns the number of input lines. */
   long verifyStoredOutput() {
-    administrator.flushJob(OPERATION_TIMEOUT, () -> {});
+    administrator.flushJob(OPERATION_TIMEOUT, prepareFlush());
     awaitCommand();
     Map<String, Long> flushedRepeatCounts = new HashMap<>();
     history
@@ -425,6 +452,14 @@ final class Workload {
   private void attachClients() {
     if (reader == null) {
       reader = new ReaderClient(cluster, history, ReaderOptions.FOLLOW);
+      queries =
+          history
+              .findStateModel()
+              .filter(model -> hasQueries)
+              .map(
+                  model ->
+                      new QueryClients(cluster, job.getJobName(), model, simulator.createRandom()))
+              .orElse(null);
       if (hasReaderGroup) {
         groupMembers =
             new GroupMembers(

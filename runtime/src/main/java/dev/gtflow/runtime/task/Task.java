@@ -20,7 +20,6 @@ import dev.gtflow.runtime.chain.KeyImage;
 import dev.gtflow.runtime.chain.StageFailure;
 import dev.gtflow.runtime.channel.ChannelContext;
 import dev.gtflow.runtime.channel.InputBacklog;
-import dev.gtflow.runtime.channel.OutboundChannel;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.checkpoint.Checkpointer;
@@ -515,7 +514,7 @@ public final class Task implements TaskContext, ChannelContext {
     monitor.publish(
         new TaskMonitor.Progress(
             getState(),
-            findStallCause(),
+            lifecycle.getFailureCause().or(() -> parts.findStallCause(channels)),
             chain == null ? 0 : chain.getProcessedRecordCount(),
             ports.getQueuedBytes() + (chain == null ? 0 : chain.getInputs().getBacklogBytes()),
             channels.getRetainedBytes(),
@@ -573,17 +572,6 @@ public final class Task implements TaskContext, ChannelContext {
       failures.handleFailure("the task failed outside its stages", e);
     }
     monitor.leaveUserCode();
-  }
-
-  private Optional<String> findStallCause() {
-    Optional<String> cause = lifecycle.getFailureCause();
-    for (OutboundChannel channel : channels.getOutboundChannels()) {
-      cause = cause.or(channel::getStallCause);
-    }
-    for (TaskComponent component : parts.getComponents()) {
-      cause = cause.or(component::getStallCause);
-    }
-    return cause;
   }
 
   /** The host refers to a stopped task until its assignment changes. */

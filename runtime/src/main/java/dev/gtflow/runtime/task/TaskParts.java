@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.task;
 
+import dev.gtflow.runtime.channel.OutboundChannel;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.restore.ParentSection;
 import java.util.Collection;
@@ -42,6 +43,17 @@ final class TaskParts {
     return components.values().stream()
         .flatMap(component -> component.listParentSections().stream())
         .toList();
+  }
+
+  Optional<String> findStallCause(TaskChannels channels) {
+    Optional<String> cause = Optional.empty();
+    for (OutboundChannel channel : channels.getOutboundChannels()) {
+      cause = cause.or(channel::getStallCause);
+    }
+    for (TaskComponent component : components.values()) {
+      cause = cause.or(component::getStallCause);
+    }
+    return cause;
   }
 
   void closeComponent(TaskComponent component) {

@@ -124,7 +124,7 @@ public final class StateService {
         .thenComposeAsync(
             unused ->
                 callWithJob(
-                    viewRefresher.get(),
+                    viewRefresher,
                     request.jobName(),
                     (job, code) -> translateRequest(request, job, code)),
             services.getMainLoop())
@@ -155,7 +155,7 @@ public final class StateService {
 
   private CompletableFuture<StateRoute> findRoute(StateRoute.Request request) {
     return callWithJob(
-        viewRefresher.get(), request.jobName(), (job, code) -> createRoute(request, job, code));
+        viewRefresher, request.jobName(), (job, code) -> createRoute(request, job, code));
   }
 
   /** The caller has a route, with which it compares the schema, so any view of the job serves. */
@@ -172,7 +172,7 @@ public final class StateService {
                         .findStage(request.stageName()))
             .isPresent();
     return callWithJob(
-        isKnown ? CompletableFuture.completedFuture(null) : viewRefresher.get(),
+        isKnown ? () -> CompletableFuture.completedFuture(null) : viewRefresher,
         request.jobName(),
         (job, code) -> {
           Stage stage = code.graph().getStage(request.stageName());
@@ -191,9 +191,12 @@ public final class StateService {
    * deploy.
    */
   private <T> CompletableFuture<T> callWithJob(
-      CompletableFuture<Void> refresh, String jobName, BiFunction<JobInfo, LoadedJob, T> action) {
+      Supplier<CompletableFuture<Void>> refresh,
+      String jobName,
+      BiFunction<JobInfo, LoadedJob, T> action) {
     CompletableFuture<T> call =
-        refresh
+        CompletableFuture.completedFuture(refresh)
+            .thenCompose(Supplier::get)
             .thenApply(refreshed -> getJob(jobName))
             .thenCompose(
                 job ->

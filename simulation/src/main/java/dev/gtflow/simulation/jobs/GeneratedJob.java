@@ -59,6 +59,9 @@ public final class GeneratedJob implements Job {
       boolean isExactlyOnce,
       boolean awaitsIdleTimer) {}
 
+  /** A stage that runs a {@link StateProgram} on the output of one step. */
+  public record ProgramStage(int inputStepIndex, boolean awaitsIdleTimer) {}
+
   /** A change to one step, which a boolean parameter enables. None changes the step's output. */
   public enum Variant {
     FILTER,
@@ -134,6 +137,7 @@ public final class GeneratedJob implements Job {
   private final CallService service;
   private final Map<String, SinkModel> sinkModels = new TreeMap<>();
   private final List<StepModel> stepModels = new ArrayList<>();
+  private final Map<String, ProgramStage> programStages = new TreeMap<>();
   private int windowDepth;
   private SplittableRandom random = new SplittableRandom(0);
   private Predicate<Variant> isEnabled = variant -> false;
@@ -150,6 +154,11 @@ public final class GeneratedJob implements Job {
   /** Returns the model of each sink that any call of {@link #define} has added. */
   public Map<String, SinkModel> getSinkModels() {
     return sinkModels;
+  }
+
+  /** Returns the stages by name. The job must have been defined. */
+  public Map<String, ProgramStage> getProgramStages() {
+    return programStages;
   }
 
   /** Returns the model of a key without input. The job must have been defined. */
@@ -227,6 +236,10 @@ public final class GeneratedJob implements Job {
       return addStep(Kind.ZIP, input, other);
     }
     stepModels.add(new StepModel(input.index(), other.index(), () -> createFunction(kind)));
+    if (kind == Kind.STATE_PROGRAM) {
+      programStages.put(
+          qualifyName(kind.name()), new ProgramStage(input.index(), input.windowDepth() > 0));
+    }
     boolean hasTwoInputs = kind == Kind.ZIP || kind == Kind.LOOKUP;
     return new Step(
         addStages(kind, input.flow(), keyItems(other.flow())),
