@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -355,9 +356,10 @@ public final class AsyncStateReader {
       isSending = !lookups.isEmpty();
       if (isSending) {
         long nextNanos = loop.nowNanos() + REQUEST_INTERVAL_NANOS;
-        Futures.onCompletion(
-            sendRequest(lookups, /* mayWait= */ false),
-            (unused, cause) -> {
+        sendRequest(
+            lookups,
+            /* mayWait= */ false,
+            cause -> {
               if (cause != null && RequestException.from(cause).isTransient()) {
                 retryLookups(takeAllLookups(), route, RequestException.from(cause));
               }
@@ -368,8 +370,8 @@ public final class AsyncStateReader {
       }
     }
 
-    private CompletableFuture<ReadKeys.Response> sendRequest(
-        List<Lookup> lookups, boolean mayWait) {
+    private void sendRequest(
+        List<Lookup> lookups, boolean mayWait, Consumer<@Nullable Throwable> onEnd) {
       Peer owner = route.owners().get(task.partition());
       ReadKeys request =
           new ReadKeys(
@@ -394,8 +396,8 @@ public final class AsyncStateReader {
             } else {
               retryLookups(lookups, route, RequestException.from(cause));
             }
+            onEnd.accept(cause);
           });
-      return call;
     }
 
     private void completeLookups(List<Lookup> lookups, List<ReadKeys.Result> results) {
@@ -418,7 +420,7 @@ public final class AsyncStateReader {
       deferred.removeIf(lookup -> lookup.result.isDone());
       if (!deferred.isEmpty()) {
         // These may wait for a checkpoint, so they do not hold up the queue.
-        var unused = sendRequest(deferred, /* mayWait= */ true);
+        sendRequest(deferred, /* mayWait= */ true, cause -> {});
       }
     }
   }
