@@ -1,9 +1,8 @@
 # Choosing splits and merges by load
 
-**Problem.** An added server got no work until an operator repartitioned, and equal ranges do not carry equal loads. [Reconfiguration](../docs/reconfiguration.md#automatic-partitions) has the rules.
+**Problem.** An added server got no work until an operator repartitioned, and equal ranges do not carry equal loads. [Scaling](../docs/scaling.md) has the rules.
 
-**It is opt-in.** It becomes the default for new jobs once it has had a full independent history check on real processes. Two histories were exact, with about 35 automatic splits under faults.
-They had no isolated key, split by size, added node, large state, or fault during an automatic merge.
+It began as an option, and is now the default for new jobs. [load-placement.md](load-placement.md) replaced the rule on a node's share below, and has the later measurements.
 
 ## Decisions
 
@@ -36,13 +35,20 @@ so the latencies are upper bounds, and the nodes' CPU figures were the whole mac
 
 In 24 seeds of `simulate --faults AUTO_PARTITIONS`, 12 reached an automatic split and 14 a merge. The event-time job has no slow stage, so it is never busy there.
 
-## What remains, in order
+## Making it the default
 
-1. The history check, and then the default.
-2. Placement evens the counts of tasks, not their loads. From 3 to 4 nodes, six equal ranges leave the busiest node as busy as before, and the idle neighbors of an isolated key count as much as it does.
-3. A node's capacity is measured only after 15 s of saturation, and a new leader forgets it. It should start from the container's CPU limit.
-4. A migration should start from the present number of ranges.
-5. A split that is proposed just as a repartitioning to the present count ends can leave that fixed job with unequal ranges. The step needs the job's version as a precondition.
-6. The mode for single stages.
-7. On idle machines: the latencies above, a load that swings, and the CPU time against the best fixed layout. A split by size has run only in the model.
-8. The CPU utilization follows a container's limit, but not `taskset`.
+| Problem | Decision |
+|---|---|
+| Polling every node's status every 2 s would have become every cluster's cost | The leader polls that often only while the load reports show a task above 45% or a surplus, and otherwise every 30 s |
+| `job repartition --partitions ledger=8` was refused for an automatic job | The plan lists its fixed stages |
+| Readers numbered the ranges that they found. One that began after a split would have silently missed keys | They number the least ranges, which no merge crosses |
+| A migration returned to the least count | New groups start with the present ranges, as if those had replaced empty equal ones. That state was already reachable, so no reader or sender changed |
+| A split could follow a repartitioning that had just fixed the count | It names the job's version |
+| Overlapping changes left a backup no cut in two minutes | The leader defers new splits for 3 s after each attempt, and after each refused upgrade or stop. It stores nothing, since senders repeat their proposals |
+
+Half of the simulation's deploys are automatic. `PolicyInvariants` requires that unrequested changes leave fixed stages and least boundaries alone; both mutations were found within six seeds.
+`RangePolicyTest` now runs the load balancer too, and has its loads from before the threshold was lowered again beside the lower ones. Its added node gets work after 6 s instead of 2, since saturated nodes no longer split until a surplus has lasted.
+
+## What remains
+
+A split by size has run only in the model. [load-placement.md](load-placement.md#what-remains-in-order) lists the rest.

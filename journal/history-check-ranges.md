@@ -32,7 +32,7 @@ About 3,000 single splits and merges, and those of several hundred repartitionin
 |---|---|
 | After a merge from 4 to 2, two partition readers that started with `--since` got half of the records, without an error | Fixed; see [range-cursors.md](range-cursors.md) |
 | Three or more partition readers can reorder a key after repeated merges across their boundaries. They stop unequally often, so "once all have stopped" does not mean at the same partition | Fixed; see [range-cursors.md](range-cursors.md) |
-| A backup found no cut in two minutes while clients began about two single changes a second | Open for direct callers of `changeRange`. The automatic policy waits for backups |
+| A backup found no cut in two minutes while clients began about two single changes a second | Fixed; see [automatic-partitions.md](automatic-partitions.md#making-it-the-default) |
 | `iceberg-source --between` from the year 1 also sends rows of earlier years, whose column holds the nearest value | Open, and not worth code |
 
 Three times, producers and readers did not all advance within 30 s of a fault. Each time a migration of 10 to 18 s ran meanwhile, on cores that other clusters shared; the cause was not isolated further.

@@ -59,7 +59,10 @@ Other decisions:
 **Forwarded records cannot follow a split.** An ordered channel into a stage without a key routes by the sender's position, and its records need not contain their key. After a split, a key's
 next record could reach another receiver, whose output and sink partition have no order relative to the first one's. Holding the child until the whole path is flushed would order the
 stages, but not a sink's readers. Such channels exist only between unfused stages. Their chains keep the migration into new groups, which upgrades need anyway, and so does a repartitioning that fuses or separates stages.
-Carrying the routing hash with each forwarded record would remove the first exception.
+
+They now carry their key's routing hash, in the varint that held their origin's partition, and are routed and rerouted by it. Sinks behind them store it too. Two hashes of one source partition may then pass different tasks,
+so the check for a changed key compares hashes instead of partitions; comparing ranges would accept a reordering whenever a view is stale. A keyed stage that is fused behind such a channel still checks only its own range.
+The old routing remains where no hash exists: behind sources whose producers supply or parse the keys, and for stored records of earlier releases, whose jobs switch at their next pausing repartitioning.
 
 A sender marks a record whose key has the wrong origin by sending it to a task that does not own the key, and rerouting keeps that. One task would accept it, so a stage that makes such dead letters
 is merged into a single task only by a migration. The migration of repartitionings is therefore not deleted. It shares all but about 100 lines with that of upgrades.
@@ -75,8 +78,7 @@ is merged into a single task only by a migration. The migration of repartitionin
 | A parent waited for its own parents, as the model suggested, so one suspended sender would have kept every descendant. A parent's delivery already includes that of its ancestors | Writing `RangeChangeTest` |
 | A snapshot that was requested during a pass was forgotten, and a split waited 8 s | The benchmark's log |
 
-Random seeds found five of eleven mutations within 28 seeds. Five others are checked by `RangeChangeTest` and `SuffixSplitterTest`. No test notices a snapshot that omits the sender's map, which
-matters only if the sender then restores a closed link.
+Random seeds found five of eleven mutations within 28 seeds. Five others are checked by `RangeChangeTest` and `SuffixSplitterTest`. `UnkeyedRoutingTest` checks that a snapshot has the sender's map.
 
 ## The pause
 
@@ -101,9 +103,8 @@ On 4 busy cores at 700,000 events/s, one run each, the flush alone changed nothi
 
 ## What remains, in order
 
-1. The policy. `AdminClient.changeRange`, or a `RangeStep.Begin` on the leader, is its one step. It must leave gaps for upgrades, stops and backups, which wait for a moment without an unstarted change, and it must store its counts in the plan, which a migration uses.
-2. The doubling at the full routine size, and on hundreds of machines. Every step of a change scans all logs in `JobTable.dropDeletedTasks`, and the leader asks every sender before it removes parents.
-3. Placement does not know a child's size before it runs.
-4. The first split of a process runs cold code. A child could import the fetched pages once into a scratch store while its parent still runs.
-5. Routing hashes in forwarded records, so that unfused jobs split too.
-6. `RangeChangeModel` still has the modeled protocol, which holds for producers but not for channels.
+1. The doubling at the full routine size, and on hundreds of machines. Every step of a change scans all logs in `JobTable.dropDeletedTasks`, and the leader asks every sender before it removes parents.
+2. Placement does not know a child's size before it runs.
+3. The first split of a process runs cold code. A child could import the fetched pages once into a scratch store while its parent still runs.
+4. Hashes for the records of producers that supply or parse their keys, which would have to send them.
+5. `RangeChangeModel` still has the modeled protocol, which holds for producers but not for channels.

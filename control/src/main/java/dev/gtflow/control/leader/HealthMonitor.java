@@ -20,6 +20,7 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.env.Network;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,6 +46,7 @@ final class HealthMonitor {
   private final LoadEstimates estimates = new LoadEstimates();
   private final ContentionTracker contention = new ContentionTracker();
   private final FailureDetector detector;
+  private final Map<TaskId, Map<String, Long>> failureNanosByTask = new HashMap<>();
   private long mediansNanos = Network.NEVER;
 
   HealthMonitor(
@@ -184,13 +186,7 @@ final class HealthMonitor {
       batch.accept(new Command.SetStateBytes(stateBytes));
     }
     JobTable jobs = draft.getJobTable();
-    jobs.getAssignments().stream()
-        .flatMap(owner -> draft.getHealthTable().findFailure(owner).stream())
-        .forEach(
-            failure ->
-                model.addPenalty(
-                    failure.nodeId(),
-                    failure.isNodeFault() ? Tuning.SYMPTOM_FACTOR : Tuning.FAILURE_FACTOR));
+    recordTaskFailures(draft);
     brokenLinks.removeObsoleteReports(
         draft.getNodeTable(), context.getLoop().nowNanos() - model.getExpiryNanos());
     Map<String, Long> blamedNodes =
@@ -229,6 +225,11 @@ final class HealthMonitor {
     return loads.getCpuPercent(nodeId);
   }
 
+  /** Returns when the task last failed on the node, or {@link Network#NEVER} if not lately. */
+  long getFailureNanos(TaskId task, String nodeId) {
+    return failureNanosByTask.getOrDefault(task, Map.of()).getOrDefault(nodeId, Network.NEVER);
+  }
+
   LoadEstimates getEstimates() {
     return estimates;
   }
@@ -255,6 +256,26 @@ final class HealthMonitor {
                         && getCondition(draft, node) != Condition.UNFIT
                         && getClientCondition(node, owner.task().jobId()) != Condition.UNFIT)
             .isPresent();
+  }
+
+  private void recordTaskFailures(Metadata draft) {
+    long now = context.getLoop().nowNanos();
+    failureNanosByTask
+        .values()
+        .forEach(
+            nodes -> nodes.values().removeIf(nanos -> now - nanos > Tuning.BASE_PENALTY_NANOS));
+    failureNanosByTask.values().removeIf(Map::isEmpty);
+    draft.getJobTable().getAssignments().stream()
+        .flatMap(owner -> draft.getHealthTable().findFailure(owner).stream())
+        .forEach(
+            failure -> {
+              model.addPenalty(
+                  failure.nodeId(),
+                  failure.isNodeFault() ? Tuning.SYMPTOM_FACTOR : Tuning.FAILURE_FACTOR);
+              failureNanosByTask
+                  .computeIfAbsent(failure.task(), task -> new HashMap<>())
+                  .put(failure.nodeId(), now);
+            });
   }
 
   private void updateEstimates(Metadata draft, Set<TaskId> retiredTasks) {

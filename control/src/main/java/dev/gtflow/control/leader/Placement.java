@@ -13,6 +13,7 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.range.RangeChange;
 import dev.gtflow.protocol.range.RangeLayout;
 import dev.gtflow.protocol.range.RangeMap;
@@ -295,7 +296,8 @@ final class Placement {
     Function<NodeLoad, Affinity> hostAffinity =
         load -> prefersHosts ? findHostAffinity(group, load) : Affinity.NONE;
     return Comparator.<NodeLoad, Boolean>comparing(load -> load == owner)
-        .thenComparingInt(load -> getTargetRank(group, load))
+        .thenComparingInt(load -> getTargetRank(group, task, load))
+        .thenComparingLong(load -> health.getFailureNanos(task, load.node.id()))
         .thenComparing(load -> !load.hasRoomFor(taskStateBytes))
         .thenComparing(hostAffinity)
         // Every node fetches the jar at once, and a server already has more connections.
@@ -380,9 +382,12 @@ final class Placement {
     return group.groupHosts().contains(load) ? Affinity.SAME_GROUP : Affinity.SAME_JOB;
   }
 
-  /** Beyond its share, a healthy node competes with the suspected ones by load alone. */
-  private int getTargetRank(Group group, NodeLoad load) {
-    return hasMaxShare(group, load)
+  /**
+   * Beyond its share, a healthy node competes with the suspected ones by load alone. So does one on
+   * which the task has just failed, or two such nodes would pass it back and forth.
+   */
+  private int getTargetRank(Group group, TaskId task, NodeLoad load) {
+    return hasMaxShare(group, load) || health.getFailureNanos(task, load.node.id()) != Network.NEVER
         ? Math.max(Condition.SUSPECTED.rank, load.condition.rank)
         : load.condition.rank;
   }

@@ -236,6 +236,7 @@ public final class TaskMonitor {
         meter.getInputLagMillis(nowNanos),
         WaitTracker.computeWaitMillis(current.oldestInputNanos(), nowNanos),
         meter.getBusyPermille(),
+        getTime().getCoreWaitPermille(),
         time,
         stageLoads,
         stageLoads.stream().anyMatch(load -> load.recordsPerSecond() > 0)

@@ -24,6 +24,7 @@ import java.util.Optional;
  * @param inputLagMillis how long input has waited at its producers without an acknowledgment
  * @param queueLagMillis how long the oldest received input has waited for processing
  * @param busyPermille the share of the time that its thread computes, or blocks in a call or read
+ * @param coreWaitPermille the part of that in which it waits for a core
  * @param hotKeys its most frequent keys with their shares, while it gets records
  * @param hashQuantiles ascending routing hashes at equal steps of its load, unless it is idle
  */
@@ -43,6 +44,7 @@ public record TaskStatus(
     long inputLagMillis,
     long queueLagMillis,
     int busyPermille,
+    int coreWaitPermille,
     TimeShares time,
     List<StageLoad> stageLoads,
     List<HotKey> hotKeys,
@@ -57,13 +59,17 @@ public record TaskStatus(
 
   /**
    * Returns the share of the time that a second task for its keys could halve. Without a backlog, a
-   * wait for state is idle time, in which further input would overlap its own reads.
+   * wait for state is idle time, in which further input would overlap its own reads. A wait for a
+   * core would only grow.
    */
   public int computeWorkPermille() {
-    return isBacklog(Math.max(inputLagMillis, queueLagMillis))
-        ? Math.max(busyPermille, time.compute() + time.blocked() + time.state())
-        : Math.max(
-            Math.min(busyPermille, time.compute() + time.blocked()), busyPermille - time.state());
+    int occupiedPermille =
+        isBacklog(Math.max(inputLagMillis, queueLagMillis))
+            ? Math.max(busyPermille, time.compute() + time.blocked() + time.state())
+            : Math.max(
+                Math.min(busyPermille, time.compute() + time.blocked()),
+                busyPermille - time.state());
+    return Math.max(0, occupiedPermille - coreWaitPermille);
   }
 
   /** Returns the longest wait before the stages: at producers, in queues or for a commit. */

@@ -107,6 +107,10 @@ public final class TimeAccount {
     return sum == 0 ? 0 : (int) Math.round(1000 * recentCpuShare / sum);
   }
 
+  int getCoreWaitPermille() {
+    return Math.max(0, getShares().compute() - getCpuPermille());
+  }
+
   /** Returns the time of {@code selected} up to the last sample. Main loop only. */
   public double getTotalSeconds(Activity selected) {
     return totalNanos[selected.ordinal()] / 1e9;

@@ -3,6 +3,7 @@ package dev.gtflow.runtime.monitor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.protocol.admin.Activity;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.ThreadSample;
@@ -57,5 +58,23 @@ class TaskMonitorTest {
 
     assertThat(monitor.getUserCodeNanos(6005)).isEqualTo(15);
     monitor.leaveUserCode();
+  }
+
+  @Test
+  void aWaitForACoreIsNoWorkThatASplitWouldShare() {
+    TaskGroup group = new TaskGroup(0, TaskGroup.Kind.CHAIN, 1);
+    TaskMonitor monitor =
+        new TaskMonitor(new TaskSpec(new TaskId(1, 0, 0), 1, null, group, null, null), 0);
+    monitor.publishState(TaskState.RUNNING);
+    monitor.getTime().setActivity(Activity.COMPUTE, 0);
+    long nowNanos = 0;
+    for (int sample = 0; sample < 100; sample++) {
+      nowNanos += MILLISECONDS.toNanos(500);
+      monitor.sampleTime(nowNanos, new ThreadSample(nowNanos / 4, false), 0);
+      monitor.sampleLoad(nowNanos, 0);
+    }
+
+    assertThat(monitor.createStatus(nowNanos, null, Optional.empty()).computeWorkPermille())
+        .isBetween(245, 255);
   }
 }

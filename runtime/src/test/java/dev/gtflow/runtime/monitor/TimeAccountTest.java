@@ -45,6 +45,7 @@ class TimeAccountTest {
   void waitForACoreIsComputing() {
     assertThat(runPeriods(Activity.IDLE, 100, 40, 0, false).compute()).isEqualTo(1000);
     assertThat(account.getCpuPermille()).isEqualTo(400);
+    assertThat(account.getCoreWaitPermille()).isEqualTo(600);
   }
 
   @Test

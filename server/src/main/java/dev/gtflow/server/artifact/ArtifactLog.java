@@ -79,6 +79,7 @@ final class ArtifactLog {
         0,
         0,
         0,
+        /* coreWaitPermille= */ 0,
         TimeShares.NONE,
         List.of(),
         List.of(),
