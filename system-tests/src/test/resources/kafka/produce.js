@@ -9,6 +9,8 @@ async function sendLines(topic, clientId, brokers, password, certificateFile) {
     brokers: brokers.split(','),
     sasl: { mechanism: 'plain', username: 'any', password },
     ssl: { ca: [fs.readFileSync(certificateFile)] },
+    // The default of 1 s ends the producer if a busy machine delays a TLS handshake.
+    connectionTimeout: 30000,
     logLevel: logLevel.ERROR,
   }).producer({ idempotent: true, createPartitioner: Partitioners.DefaultPartitioner })
   await producer.connect()

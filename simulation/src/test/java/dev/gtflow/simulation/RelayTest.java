@@ -213,7 +213,7 @@ class RelayTest {
     return histogram
         .toString()
         .lines()
-        .filter(line -> line.endsWith("RelayBuffer$Call"))
+        .filter(line -> line.endsWith("RelayAdmission$Call"))
         .mapToLong(line -> Long.parseLong(line.strip().split(" +", -1)[1]))
         .sum();
   }
