@@ -33,6 +33,7 @@ public final class LoadHistory {
       long epoch,
       long startMillis,
       long busySinceMillis,
+      long surplusSinceMillis,
       int nextPartition,
       long idleSinceMillis,
       long lightSinceMillis) {}
@@ -77,7 +78,7 @@ public final class LoadHistory {
       RangeLoad next = ranges.get(Math.min(index + 1, ranges.size() - 1));
       Streaks old = streaksByPartition.get(range.getPartition());
       if (old == null || old.epoch() != range.epoch()) {
-        old = new Streaks(range.epoch(), now, now, next.getPartition(), now, now);
+        old = new Streaks(range.epoch(), now, now, now, next.getPartition(), now, now);
       }
       boolean isBusy =
           range.busyPermille() >= limits.maxSplitPermille()
@@ -94,6 +95,7 @@ public final class LoadHistory {
               range.epoch(),
               old.startMillis(),
               isBusy ? old.busySinceMillis() : now,
+              range.surplus().isPresent() ? old.surplusSinceMillis() : now,
               next.getPartition(),
               isIdle ? old.idleSinceMillis() : now,
               isLight ? old.lightSinceMillis() : now));
@@ -130,6 +132,11 @@ public final class LoadHistory {
   long getBusyMillis(RangeLoad range, long nowMillis) {
     Streaks streaks = streaksByPartition.get(range.getPartition());
     return streaks == null ? 0 : nowMillis - streaks.busySinceMillis();
+  }
+
+  long getSurplusMillis(RangeLoad range, long nowMillis) {
+    Streaks streaks = streaksByPartition.get(range.getPartition());
+    return streaks == null ? 0 : nowMillis - streaks.surplusSinceMillis();
   }
 
   /** Returns how long {@code range} and its successor have been idle together. */

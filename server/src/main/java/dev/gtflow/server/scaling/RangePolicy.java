@@ -26,6 +26,15 @@ public final class RangePolicy {
 
   private static final int MAX_BUSY_CHILD_COUNT = 4;
 
+  /**
+   * Children start with empty caches and copy their runs, which would make them busy in turn. The
+   * cause of a split must therefore last a second longer for each of these. See
+   * journal/large-target.md.
+   */
+  private static final long STORED_BYTES_PER_COST_SECOND = 12 << 20;
+
+  private static final long MAX_COST_SECONDS = 60;
+
   /** A key with this share of a busy range's load gets a range of its own. */
   private static final int HOT_KEY_PERCENT = 40;
 
@@ -95,12 +104,17 @@ public final class RangePolicy {
 
   private Optional<Decision> findSplit(RangeLoad range) {
     String reason = "it works " + range.busyPermille() / 10 + "% of the time";
+    long costMillis =
+        Math.min(MAX_COST_SECONDS, range.storedBytes() / STORED_BYTES_PER_COST_SECOND) * 1000;
     // On a saturated node, more threads would only wait for the same cores.
-    if (history.getBusyMillis(range, load.timeMillis()) >= limits.splitDelay().toMillis()
+    if (history.getBusyMillis(range, load.timeMillis())
+            >= limits.splitDelay().toMillis() + costMillis
         && !range.isOwnerSaturated()) {
       return splitByLoad(range, Surplus.createEqual(countBusyChildren(range)), reason);
     }
-    if (range.surplus().isPresent() && range.busyPermille() >= limits.minSplitPermille()) {
+    if (range.surplus().isPresent()
+        && range.busyPermille() >= limits.minSplitPermille()
+        && history.getSurplusMillis(range, load.timeMillis()) >= costMillis) {
       return splitByLoad(
           range,
           range.surplus().get(),

@@ -217,6 +217,19 @@ class RangePolicyTest {
   }
 
   @Test
+  void splitsLargeRangesOnlyForALastingLoad() {
+    totalBytes = 4L << 30;
+    setEvenLoad(1200);
+    runFor(Duration.ofMinutes(1));
+    setEvenLoad(2400);
+    runFor(Duration.ofSeconds(50));
+    assertThat(descriptions).isEmpty();
+
+    runFor(Duration.ofSeconds(20));
+    assertThat(map.entries()).hasSize(6);
+  }
+
+  @Test
   void stopsAtTheLimitsOfRangesAndOfSealedRanges() {
     setEvenLoad(100_000);
     runFor(Duration.ofMinutes(10));
