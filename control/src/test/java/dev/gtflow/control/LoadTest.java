@@ -67,6 +67,30 @@ class LoadTest {
   }
 
   @Test
+  void lateNodeKeepsTasksWithLargeStateForLonger() {
+    TestNode slow = cluster.listFollowers().get(0);
+    reportLoads(cluster, owner -> createLoad(owner, 300, 100, 0));
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+
+    reportLoads(
+        cluster,
+        owner ->
+            new TaskLoad(
+                owner.task(),
+                owner.epoch(),
+                owner.nodeId().equals(slow.id) ? 3000 : 300,
+                50_000,
+                10,
+                100,
+                100,
+                0,
+                1L << 30));
+
+    assertThat(cluster.waitUntilOwned(job, cluster.listNodesExcept(slow)))
+        .isBetween(Duration.ofSeconds(15), Duration.ofSeconds(25));
+  }
+
+  @Test
   void nodeWithLimitedCpuLosesItsTasksUntilTheLimitEnds() {
     TestNode slow = cluster.listFollowers().get(0);
     reportLoads(cluster, owner -> createLoad(owner, 300, 100, 0));

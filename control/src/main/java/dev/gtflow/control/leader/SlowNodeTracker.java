@@ -34,6 +34,7 @@ final class SlowNodeTracker {
   private static final int SPILLED_RESTORE_FACTOR = 100;
 
   private static final int COLLECTOR_BOUND_PERCENT = 25;
+  private static final long MAX_WARM_UP_NANOS = MILLISECONDS.toNanos(15_000);
 
   private final ControlContext context;
   private final EventLoop loop;
@@ -70,7 +71,8 @@ final class SlowNodeTracker {
     health.recordSymptom(nodeId, Symptom.SLOW, now - pauseNanos, now);
     // A move must not cost more than the slowness has cost so far.
     if (!canSpareNode(nodeId)
-        || !health.tryConfirm(nodeId, Symptom.SLOW, estimateRestoreNanos(nodeId))) {
+        || !health.tryConfirm(
+            nodeId, Symptom.SLOW, estimateRestoreNanos(nodeId) + estimateWarmUpNanos(report))) {
       return false;
     }
     // The metadata holds it from now on, and the penalty follows the test that ends it.
@@ -126,6 +128,17 @@ final class SlowNodeTracker {
                 .isPresent();
     return StateLimits.estimateRestoreNanos(stateBytes)
         * (mayHaveUnreportedSpills ? SPILLED_RESTORE_FACTOR : 1);
+  }
+
+  /**
+   * Moved tasks with large state run on cold caches, and displace those of their new node. Only a
+   * node whose process pauses is certainly worse.
+   */
+  private long estimateWarmUpNanos(LeaderInput.Load report) {
+    long storedBytes = report.tasks().stream().mapToLong(TaskLoad::storedBytes).sum();
+    return loads.isLongPause(report.pauseMillis())
+        ? 0
+        : Math.min(MAX_WARM_UP_NANOS, StateLimits.estimateRestoreNanos(storedBytes));
   }
 
   private Optional<String> findCause(LeaderInput.Load report, List<TaskLoad> lateTasks) {

@@ -10,6 +10,7 @@ package dev.gtflow.protocol.cluster;
  * @param loadPermille the share of a core that it uses, plus the time in which input waits for its
  *     state
  * @param stateBytes the keyed state that cannot be evicted, such as broadcast tables
+ * @param storedBytes one copy of its runs
  */
 public record TaskLoad(
     TaskId task,
@@ -19,7 +20,8 @@ public record TaskLoad(
     long commitMillis,
     int busyPermille,
     int loadPermille,
-    long stateBytes) {
+    long stateBytes,
+    long storedBytes) {
   /** Creates the sample of a task that has a core whenever it works. */
   public TaskLoad(
       TaskId task,
@@ -37,7 +39,8 @@ public record TaskLoad(
         commitMillis,
         busyPermille,
         busyPermille,
-        stateBytes);
+        stateBytes,
+        0);
   }
 
   public boolean isActive() {

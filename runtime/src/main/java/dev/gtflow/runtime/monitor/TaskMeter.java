@@ -77,7 +77,8 @@ public final class TaskMeter {
       long nowNanos,
       long intervalNanos,
       boolean isStalled,
-      long queueLagMillis) {
+      long queueLagMillis,
+      long storedBytes) {
     double periodNanos = (double) Math.max(1, nowNanos - sampleNanos);
     long totalBusyNanos = time.getBusyNanos(nowNanos);
     busyShare +=
@@ -103,7 +104,8 @@ public final class TaskMeter {
             + (TaskStatus.isBacklog(Math.max(queueLagMillis, getInputLagMillis(nowNanos)))
                 ? time.getShares().state()
                 : 0),
-        stateBytes);
+        stateBytes,
+        storedBytes);
   }
 
   private long computeCommitMillis(long nowNanos) {

@@ -198,7 +198,8 @@ public final class TaskMonitor {
                 nowNanos,
                 intervalNanos,
                 isStalled,
-                WaitTracker.computeWaitMillis(current.oldestInputNanos(), nowNanos)))
+                WaitTracker.computeWaitMillis(current.oldestInputNanos(), nowNanos),
+                stageStates.get().stream().mapToLong(StageState::storedBytes).sum()))
         : Optional.empty();
   }
 

@@ -19,7 +19,7 @@ class TaskMeterTest {
     meter.recordInput(1, 1023, MILLISECONDS.toNanos(lagMillis));
 
     TaskLoad load =
-        meter.takeSample(new TaskId(1, 0, 0), 1, 2, MILLISECONDS.toNanos(250), isStalled, 0);
+        meter.takeSample(new TaskId(1, 0, 0), 1, 2, MILLISECONDS.toNanos(250), isStalled, 0, 0);
 
     assertThat(load.inputLagMillis()).isEqualTo(expectedMillis);
   }
@@ -33,7 +33,7 @@ class TaskMeterTest {
 
     TaskLoad load =
         meter.takeSample(
-            new TaskId(1, 0, 0), 1, MILLISECONDS.toNanos(1000), 0, false, queueLagMillis);
+            new TaskId(1, 0, 0), 1, MILLISECONDS.toNanos(1000), 0, false, queueLagMillis, 0);
 
     assertThat(load.loadPermille()).isEqualTo(expectedPermille);
   }

@@ -109,7 +109,8 @@ public final class RangePolicy {
     // On a saturated node, more threads would only wait for the same cores.
     if (history.getBusyMillis(range, load.timeMillis())
             >= limits.splitDelay().toMillis() + costMillis
-        && !range.isOwnerSaturated()) {
+        && !range.isOwnerSaturated()
+        && (costMillis < limits.splitDelay().toMillis() || hasSpareCores())) {
       return splitByLoad(range, Surplus.createEqual(countBusyChildren(range)), reason);
     }
     if (range.surplus().isPresent()
@@ -125,6 +126,12 @@ public final class RangePolicy {
     return range.storedBytes() > limits.maxRangeBytes()
         ? splitByWidth(range, List.of(0.5), "it stores " + (range.storedBytes() >> 20) + " MiB")
         : Optional.empty();
+  }
+
+  /** Large ranges also need cores for reads and collections, and each further one takes cache. */
+  private boolean hasSpareCores() {
+    return 2L * load.ranges().stream().mapToInt(RangeLoad::busyPermille).sum()
+        < load.cluster().sumMillicores();
   }
 
   /** Each round of splits takes a warm-up, so a full range gets its share of the cores at once. */

@@ -219,6 +219,7 @@ class RangePolicyTest {
   @Test
   void splitsLargeRangesOnlyForALastingLoad() {
     totalBytes = 4L << 30;
+    cluster = new ClusterLoad(Collections.nCopies(3, new ClusterLoad.Node(4000, 50)));
     setEvenLoad(1200);
     runFor(Duration.ofMinutes(1));
     setEvenLoad(2400);
@@ -227,6 +228,10 @@ class RangePolicyTest {
 
     runFor(Duration.ofSeconds(20));
     assertThat(map.entries()).hasSize(6);
+
+    setEvenLoad(100_000);
+    runFor(Duration.ofMinutes(10));
+    assertThat(map.entries()).as("the threads already use half of the cores").hasSize(6);
   }
 
   @Test
