@@ -154,7 +154,21 @@ check_mutation policy_merges_across_initial_boundaries RangePolicy \
 check_mutation policy_changes_fixed_stages AutoPartitioner \
   ': plan.listAutomaticChains()' ': plan.chains()'
 
+options=(--jobs CHANNEL_TYPES --faults 'KILL,PAUSE,PARTITION,ISOLATION,SLOW_DISK,POWER_LOSS_EVERYWHERE')
+check_mutation query_returns_uncommitted_state DurableReader \
+  'if (canUndo && oldest == null) {' 'if (true) {'
+check_mutation query_skips_confirmation QueryGate \
+  'if (checkpointLog.isEmpty()) {' 'if (true) {'
+check_mutation query_uses_old_version DurableReader \
+  '.getNumber() <= store.getLog()' '.getNumber() < store.getLog()'
+check_mutation query_mixes_versions SectionUndo \
+  'if (cells.get(cellIndex) != UNSAVED_CELL) {' 'if (false) {'
+
 options=(--jobs GENERATED)
+check_mutation query_ignores_large_collections DurableReader \
+  '(changeMask & (1L << index)) != 0' 'false'
+check_mutation query_ignores_stored_keys DurableReader \
+  'store.cache.loadStoredKey(key)' '-1'
 check_mutation failed_invocation_keeps_state DeadLetterGuard \
   'store.rollBackTransaction();' 'store.commitTransaction();'
 check_mutation failed_invocation_keeps_output DeadLetterGuard \

@@ -6,6 +6,7 @@ import dev.gtflow.bench.fault.FaultSchedule;
 import dev.gtflow.bench.load.JobHandle;
 import dev.gtflow.bench.load.LoadOptions;
 import dev.gtflow.bench.load.LoadRun;
+import dev.gtflow.bench.load.QueryLoad;
 import dev.gtflow.bench.measure.LatencyRecorder;
 import dev.gtflow.bench.measure.MemoryMeter;
 import dev.gtflow.bench.measure.ResourceMeter;
@@ -57,6 +58,7 @@ final class Benchmark {
 
   @Mixin private LoadOptions load;
   @Mixin private FaultSchedule faults;
+  @Mixin private QueryLoad.Options queryOptions;
 
   Map<String, String> getJobParameters() {
     return load.getJobParameters();
@@ -99,6 +101,8 @@ final class Benchmark {
     long networkBytes = -fetchNetworkBytes(job, meter);
     LatencyRecorder latencies = new LatencyRecorder(startNanos, endNanos);
     try (LoadRun run = new LoadRun(job, load, COOL_DOWN.plusNanos(endNanos), latencies);
+        QueryLoad queries =
+            new QueryLoad(job, queryOptions, load.workload, run, startNanos, endNanos);
         MemoryMeter memory = startMemoryMeter(cluster, run)) {
       System.err.println(
           "The load starts at Unix time " + run.getClock().originUnixMillis() + " ms");
@@ -143,6 +147,7 @@ final class Benchmark {
       List<String> violations = listViolations(run);
       violations.forEach(violation -> System.out.println("FAILED: " + violation));
       if (violations.isEmpty()) {
+        additionalLines.addAll(queries.describeResults());
         if (injector != null && meter != null) {
           additionalLines.add(injector.describeFailovers(startNanos));
           additionalLines.addAll(measureIdleCluster(run, meter));

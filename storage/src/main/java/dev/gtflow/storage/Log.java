@@ -64,6 +64,15 @@ public interface Log {
     return confirmOwnership();
   }
 
+  /**
+   * Like {@link #confirmOwnershipForQuery}, but records no marks, so it neither writes to a disk
+   * nor waits for one while the members answer. One call at a time is enough for any number of
+   * queries.
+   */
+  default CompletableFuture<Void> confirmEpoch() {
+    return confirmOwnershipForQuery();
+  }
+
   /** Returns why the log has made no progress for a second or more, if that is the case. */
   Optional<String> findStallCause();
 

@@ -1,5 +1,7 @@
 package dev.gtflow.bench.workload;
 
+import java.nio.charset.StandardCharsets;
+
 /** How truck identifiers are spelled. */
 public enum KeyStyle {
   /** Such as {@code T000123}. */
@@ -23,6 +25,12 @@ public enum KeyStyle {
         yield number;
       }
     };
+  }
+
+  public String formatTruckId(int truckNumber) {
+    LineBuilder line = new LineBuilder(64);
+    appendTruckId(line, truckNumber);
+    return new String(line.getBytes(), 0, line.getLength(), StandardCharsets.ISO_8859_1);
   }
 
   void appendTruckId(LineBuilder line, int truckNumber) {

@@ -1,7 +1,5 @@
 package dev.gtflow.bench.workload;
 
-import java.nio.charset.StandardCharsets;
-
 /** One gateway's trucks, whose events come from an {@link EventFunction}, and their lines. */
 final class TruckFleet {
   private final WorkloadOptions options;
@@ -63,8 +61,7 @@ final class TruckFleet {
   }
 
   String formatTruckId(int truck) {
-    startLine(truck);
-    return new String(line.getBytes(), 0, line.getLength(), StandardCharsets.ISO_8859_1);
+    return options.keyStyle.formatTruckId(truck * options.gatewayCount + gatewayIndex);
   }
 
   LineBuilder startLine(int truck) {

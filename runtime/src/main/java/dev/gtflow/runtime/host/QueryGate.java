@@ -140,7 +140,7 @@ final class QueryGate {
     Futures.reportFailure(
         checkpointLog
             .orElseThrow()
-            .confirmOwnershipForQuery()
+            .confirmEpoch()
             .thenRun(
                 () -> {
                   loop.schedule(Math.max(0, nextNanos - loop.nowNanos()), this::confirmIfNeeded);

@@ -98,6 +98,11 @@ final class CopyableLog implements Log {
   }
 
   @Override
+  public CompletableFuture<Void> confirmEpoch() {
+    return log.confirmEpoch();
+  }
+
+  @Override
   public Optional<String> findStallCause() {
     return log.findStallCause();
   }

@@ -1,6 +1,7 @@
 package dev.gtflow.storage.log;
 
 import dev.gtflow.protocol.cluster.Segment;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.storage.journal.LogMarks;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +19,30 @@ import org.jspecify.annotations.Nullable;
  * <p>While that stalls, queries use a second poll with only the epoch, which needs no write.
  */
 final class OwnershipConfirmer {
+  private static final long MAX_EPOCH_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private static final class Request {
     final CompletableFuture<Void> result = new CompletableFuture<>();
+  }
+
+  /** A poll with only the epoch. The other polls take over if it stalls, and replace members. */
+  private final class EpochRequest {
+    final CompletableFuture<Void> result = new CompletableFuture<>();
+    private final MarksPoll ownPoll;
+
+    EpochRequest(Segment segment) {
+      ownPoll = pollEpoch(segment, this::checkReplies);
+    }
+
+    private void checkReplies() {
+      if (hasQuorum(ownPoll)) {
+        ownPoll.cancel();
+        result.complete(null);
+      } else if (ownPoll.getDelay().silenceNanos() >= MAX_EPOCH_SILENCE_NANOS) {
+        ownPoll.cancel();
+        Futures.reportFailure(requestQueryConfirmation().thenRun(() -> result.complete(null)));
+      }
+    }
   }
 
   private final LogContext context;
@@ -46,6 +70,17 @@ final class OwnershipConfirmer {
     Request query = new Request();
     queries.add(query);
     return addRequest(query);
+  }
+
+  CompletableFuture<Void> requestEpochConfirmation() {
+    return log.findFencingSegment()
+        .map(segment -> new EpochRequest(segment).result)
+        .orElseGet(this::requestQueryConfirmation);
+  }
+
+  private MarksPoll pollEpoch(Segment segment, Runnable onUpdate) {
+    return new MarksPoll(
+        context, segment, new LogMarks(log.getEpoch(), 0, 0, 0), onUpdate, log::fence);
   }
 
   private CompletableFuture<Void> addRequest(Request request) {
@@ -103,13 +138,9 @@ final class OwnershipConfirmer {
         && !queries.isEmpty()
         && context.loop().nowNanos() - waitStartNanos >= QuorumDelay.STALL_NANOS) {
       List<Request> polled = List.copyOf(queries);
-      LogMarks marks = new LogMarks(log.getEpoch(), 0, 0, 0);
       epochPoll =
           log.findFencingSegment()
-              .map(
-                  segment ->
-                      new MarksPoll(
-                          context, segment, marks, () -> checkEpochQuorum(polled), log::fence))
+              .map(segment -> pollEpoch(segment, () -> checkEpochQuorum(polled)))
               .orElse(null);
     }
   }

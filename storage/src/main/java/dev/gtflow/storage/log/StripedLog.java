@@ -172,6 +172,12 @@ final class StripedLog implements Log, SegmentWriter.Listener {
   }
 
   @Override
+  public CompletableFuture<Void> confirmEpoch() {
+    return deferrer.confirmOwnership(
+        getEndIndex(), /* isQuery= */ true, confirmer::requestEpochConfirmation);
+  }
+
+  @Override
   public Optional<String> findStallCause() {
     if (recovery != null) {
       return recovery.findStallCause();
