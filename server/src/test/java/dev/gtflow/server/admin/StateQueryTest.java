@@ -76,7 +76,7 @@ class StateQueryTest {
   void queryAfterACheckpointSyncsNoDisk() {
     await(() -> reader.readState("a"));
     cluster.awaitResult(cluster.sendLines("a,1"));
-    cluster.simulator.runFor(Duration.ofMillis(30));
+    cluster.simulator.runFor(Duration.ofSeconds(2));
     long syncCount = countSyncs();
 
     assertThat(await(() -> reader.readState("a")).isEmpty()).isFalse();
