@@ -28,6 +28,11 @@ Output was complete after 0.6 s, and the removal, for which no time is promised,
 Seed 44 with `--jobs GENERATED` failed because a server without tasks exceeded a budget of 256 KiB. It held one shard of 423 KB: a merged task had stored 1.7 MB of inherited state in one entry, which the default of 2 MiB allows.
 A journal must admit such a shard, or the log would never advance, and no real node has so small a budget. The check now allows one frame more, but only on a process that has received a frame above half of its budget.
 
+## Bookmarks during an idle period
+
+Seed 15 on a19f5f0b failed the check that disks stop growing without input. The simulation's own client had kept storing a bookmark every 2 s, and those were the only regular checkpoints.
+It now only reads bookmarks while the producers are stopped. The limit is unchanged.
+
 ## Two caveats of the guarantees
 
 - **Partial effects of an unacknowledged record.** The caveat was stale. 5ab8abec removed it, and `PartialRecordTest` checks the opposite.

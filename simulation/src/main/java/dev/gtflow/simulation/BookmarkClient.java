@@ -15,11 +15,13 @@ final class BookmarkClient {
   private static final long MAX_PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final RouteWatcher routes;
+  private final ProducerInput input;
   private final String sourceName;
   private final RandomGenerator random;
   private int storedCount;
 
   BookmarkClient(SimulatedCluster cluster, ProducerInput input, RandomGenerator random) {
+    this.input = input;
     this.random = random;
     sourceName = input.getSourceName();
     routes =
@@ -43,7 +45,12 @@ final class BookmarkClient {
             throw new Violation(
                 "bookmark " + number + " of source " + sourceName + " is " + bookmark);
           }
-          storeBookmark();
+          // A bookmark is input, so it pauses with the records. The checks go on.
+          if (input.isGenerating()) {
+            storeBookmark();
+          } else {
+            checkBookmark(random.nextInt(storedCount));
+          }
         });
   }
 

@@ -94,6 +94,10 @@ final class ProducerInput {
     isGenerating = false;
   }
 
+  boolean isGenerating() {
+    return isGenerating;
+  }
+
   void resumeInput() {
     isGenerating = true;
   }
