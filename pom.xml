@@ -257,6 +257,13 @@
         <excludedGroups/>
       </properties>
     </profile>
+    <!-- The container image, whose base image must be downloaded. -->
+    <profile>
+      <id>image</id>
+      <modules>
+        <module>image</module>
+      </modules>
+    </profile>
     <!-- The formatter, the linter and the type checks. -Dquick omits them. -->
     <profile>
       <id>checks</id>

@@ -149,5 +149,9 @@
       <directory>src/systemd</directory>
       <outputDirectory>systemd</outputDirectory>
     </fileSet>
+    <fileSet>
+      <directory>src/helm</directory>
+      <outputDirectory>helm</outputDirectory>
+    </fileSet>
   </fileSets>
 </assembly>

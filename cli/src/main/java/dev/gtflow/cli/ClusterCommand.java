@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -51,6 +53,12 @@ final class ClusterCommand {
               description = "One server for each machine.")
           String servers,
       @Option(
+              names = "--host-name",
+              paramLabel = "HOST",
+              description =
+                  "A further name in the certificate, such as a load balancer's or *.example.com.")
+          @Nullable List<String> hostNames,
+      @Option(
               names = "--no-tls",
               description = "Leaves connections unencrypted, for a trusted network.")
           boolean isTlsDisabled)
@@ -59,7 +67,11 @@ final class ClusterCommand {
     if (isTlsDisabled) {
       properties.put("tls", "false");
     }
-    ClusterFiles.generate(directory, NodeConfig.parseServers(servers), properties);
+    ClusterFiles.generate(
+        directory,
+        NodeConfig.parseServers(servers),
+        properties,
+        hostNames == null ? List.of() : hostNames);
     command
         .commandLine()
         .getErr()

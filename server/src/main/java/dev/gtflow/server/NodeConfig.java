@@ -28,6 +28,7 @@ import java.util.Set;
  * @param address where other processes reach this node
  * @param listenHost the local interface to bind
  * @param kafkaPort empty unless the node serves Kafka producers
+ * @param isRemovedOnStop whether this worker leaves the cluster on SIGTERM
  */
 public record NodeConfig(
     String nodeId,
@@ -46,7 +47,9 @@ public record NodeConfig(
     Optional<Duration> failureTimeout,
     Optional<Duration> checkpointInterval,
     Optional<Integer> maxFaultTolerance,
-    Topology topology) {
+    Topology topology,
+    Duration drainTimeout,
+    boolean isRemovedOnStop) {
 
   /** The permissions that have a token each. */
   public static final List<Permission> TOKEN_PERMISSIONS =
@@ -55,6 +58,7 @@ public record NodeConfig(
   private static final int MIN_TOKEN_LENGTH = 16;
   private static final int MAX_PORT = 65_535;
   private static final int MAX_DURATION_MILLIS = 600_000;
+  private static final Duration DEFAULT_DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
   /** The cluster's certificate and its private key, in PEM form. */
   public record TlsFiles(Path certificate, Path key) {}
@@ -92,7 +96,11 @@ public record NodeConfig(
             file.findInteger("checkpoint.interval.ms", 1, MAX_DURATION_MILLIS)
                 .map(Duration::ofMillis),
             file.findInteger("max.fault.tolerance", 0, StripeGroups.MAX_TOLERANCE_SETTING),
-            file.findChoice("overlay", List.of(Topology.values())).orElse(Topology.AUTO));
+            file.findChoice("overlay", List.of(Topology.values())).orElse(Topology.AUTO),
+            file.findInteger("drain.timeout.ms", 1, MAX_DURATION_MILLIS)
+                .map(Duration::ofMillis)
+                .orElse(DEFAULT_DRAIN_TIMEOUT),
+            readRemovalOnStop(file, role));
     // Files for earlier releases may have this setting, which no longer has an effect.
     file.findChoice("hot.standbys", List.of(true, false));
     file.rejectUnknownKeys();
@@ -174,6 +182,15 @@ public record NodeConfig(
               + listed.get());
     }
     return listed.get();
+  }
+
+  private static boolean readRemovalOnStop(ConfigFile file, NodeRole role) {
+    boolean isEnabled = file.findChoice("remove.on.stop", List.of(true, false)).orElse(false);
+    if (isEnabled && role != NodeRole.WORKER) {
+      throw file.createError(
+          "remove.on.stop needs role=worker, since a removed server loses its data");
+    }
+    return isEnabled;
   }
 
   private static Optional<Integer> readKafkaPort(ConfigFile file, Peer address) {

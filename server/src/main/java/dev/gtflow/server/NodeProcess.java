@@ -47,7 +47,7 @@ import org.slf4j.LoggerFactory;
 /** Runs a {@link Node} in this JVM, with real sockets and files, and its HTTP server. */
 public final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(5);
 
   private static final Duration RESTART_DELAY = Duration.ofMillis(500);
 
@@ -103,7 +103,7 @@ public final class NodeProcess {
     }
   }
 
-  private void serveRequests(Runnable onReady) throws IOException {
+  private void serveRequests(Runnable onReady) throws IOException, InterruptedException {
     LOG.info("{} is starting, and waits for a majority of the servers", config);
     HostMarker hostMarker =
         PrivateFiles.findStateDirectory()
@@ -154,7 +154,12 @@ public final class NodeProcess {
       LOG.info("{} is ready; HTTP is at {}", config, config.getHttpUrl());
       onReady.run();
       ended.join();
-      Runtime.getRuntime().removeShutdownHook(drainOnTermination);
+      try {
+        Runtime.getRuntime().removeShutdownHook(drainOnTermination);
+      } catch (IllegalStateException shutdownInProgress) {
+        // The hook may have caused the removal. It closes the sockets, and the JVM then exits.
+        drainOnTermination.join();
+      }
     }
   }
 
@@ -272,14 +277,29 @@ public final class NodeProcess {
     }
     NodeJvm.haltUnlessSignaled();
     try {
-      callOnMainLoop(node::drain).orTimeout(DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
+      callOnMainLoop(node::drain)
+          .orTimeout(config.drainTimeout().toMillis(), TimeUnit.MILLISECONDS)
+          .join();
       LOG.info("{} has moved its tasks away and stops", config);
     } catch (CompletionException e) {
       LOG.warn("{} stops without moving its tasks away: {}", config, e.getMessage());
     }
+    if (config.isRemovedOnStop()) {
+      removeNode();
+    }
     // An exiting JVM stops answering some 300 ms before its sockets close; peers would wait.
     environment.close();
     NodeJvm.flushLogs();
+  }
+
+  private void removeNode() {
+    try {
+      callOnMainLoop(() -> node.getControl().getNodeCatalog().removeNode(config.nodeId()))
+          .orTimeout(REMOVAL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
+    } catch (CompletionException e) {
+      LOG.warn("{} stops, and may remain a node of the cluster: {}", config, e.getMessage());
+    }
   }
 
   private <T> CompletableFuture<T> callOnMainLoop(Supplier<CompletableFuture<T>> action) {

@@ -73,6 +73,7 @@ class NodeConfigTest {
           token.read=short                  | token.read must have at least 16 characters
           token.read=admin-token-0123456789 | differ from the other tokens
           listen.host=0.0.0.0               | needs tls.certificate and tls.key
+          remove.on.stop=true               | remove.on.stop needs role=worker
           """)
   void invalidEntryNamesFileAndCause(String entry, String expectedMessage) {
     assertThatThrownBy(() -> loadConfig(VALID_FILE + entry, Map.of()))

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Generates a new cluster's credentials, and the node and client configuration that holds them. */
 public final class ClusterFiles {
@@ -43,6 +44,16 @@ public final class ClusterFiles {
   public static void generate(
       Path directory, List<ServerAddress> servers, Map<String, String> extraProperties)
       throws IOException {
+    generate(directory, servers, extraProperties, List.of());
+  }
+
+  /** As above; the certificate also names {@code extraHosts}, before the servers' hosts. */
+  public static void generate(
+      Path directory,
+      List<ServerAddress> servers,
+      Map<String, String> extraProperties,
+      List<String> extraHosts)
+      throws IOException {
     requireNoCredentials(directory);
     Map<String, String> entries = createNodeEntries(servers, extraProperties);
     Path nodeFile = directory.resolve(NODE_CONFIG_FILE);
@@ -57,7 +68,9 @@ public final class ClusterFiles {
       ClusterCertificate.generate(
           config.tls().get().certificate(),
           config.tls().get().key(),
-          servers.stream().map(server -> server.address().host()).toList());
+          Stream.concat(
+                  extraHosts.stream(), servers.stream().map(server -> server.address().host()))
+              .toList());
     }
     writeClientFiles(directory, config);
     ConfigFile.write(nodeFile, "Shared by all nodes. Keep it secret.", entries);
