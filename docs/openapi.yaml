@@ -175,6 +175,30 @@ paths:
       summary: Commits a member's last page, and frees its keys.
       requestBody: *receipt
       responses: *groupResponses
+  /v1/jobs/{job}/stages/{stage}/state:
+    parameters:
+      - { name: job, in: path, required: true, schema: { type: string } }
+      - { name: stage, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: getStates
+      summary: Like getState, for up to 10,000 keys with 2 MiB of encoded state. It changes nothing.
+      parameters: &stateSelection
+        - name: states
+          in: query
+          description: The names of the states and timers to return, separated by commas. By default, all.
+          schema: { type: string }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: array, maxItems: 10000, items: {}, description: Keys as text; a composite one as JSON. }
+      responses:
+        "200":
+          description: One object for each key, in their order.
+          content:
+            application/json:
+              schema: { type: array, items: { type: object } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/jobs/{job}/stages/{stage}/state/{key}:
     parameters:
       - { name: job, in: path, required: true, schema: { type: string } }
@@ -182,7 +206,8 @@ paths:
       - { name: key, in: path, required: true, schema: { type: string } }
     get:
       operationId: getState
-      summary: The key's committed state and timers. Needs the administration token.
+      summary: The key's committed state and timers. Needs the administration token, or one with `--read-state`. 400 state_too_large above 1 MiB; 429 overloaded.
+      parameters: *stateSelection
       responses: &stateResponses
         "200":
           description: The members version, state and timers, after any change.

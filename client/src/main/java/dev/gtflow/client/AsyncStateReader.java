@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,7 @@ public final class AsyncStateReader {
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(50);
 
   /** Each request wakes a task and polls its log's members, whatever its number of keys. */
-  private static final long REQUEST_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
+  private static final long REQUEST_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
 
   private static final class Lookup {
     final String text;
@@ -101,6 +102,15 @@ public final class AsyncStateReader {
 
   /** See {@link StateReader#readStates}. The first failure of a key ends the batch. */
   public CompletableFuture<List<KeyState>> readStates(List<String> keys) {
+    return readStates(keys, MAX_BATCH_BYTES, byteCount -> true);
+  }
+
+  /**
+   * Reads at most {@code maxBytes} of state. The batch is refused if {@code tryReserve}, which gets
+   * the size of each state, returns false.
+   */
+  public CompletableFuture<List<KeyState>> readStates(
+      List<String> keys, long maxBytes, IntPredicate tryReserve) {
     if (keys.size() > MAX_BATCH_KEY_COUNT) {
       return CompletableFuture.failedFuture(
           new RequestException(
@@ -111,28 +121,30 @@ public final class AsyncStateReader {
     List<CompletableFuture<KeyState>> states = keys.stream().map(this::readState).toList();
     CompletableFuture<List<KeyState>> batch = new CompletableFuture<>();
     AtomicLong byteCount = new AtomicLong();
+    AtomicLong remainingCount = new AtomicLong(keys.size());
+    if (keys.isEmpty()) {
+      batch.complete(List.of());
+    }
     for (CompletableFuture<KeyState> future : states) {
       Futures.onCompletion(
           future,
           (state, cause) -> {
             if (cause != null) {
               batch.completeExceptionally(cause);
-            } else if (byteCount.addAndGet(state.getByteCount()) > MAX_BATCH_BYTES) {
+            } else if (byteCount.addAndGet(state.getByteCount()) > maxBytes) {
               batch.completeExceptionally(
                   new RequestException(
                       ReadKeys.STATE_TOO_LARGE,
                       "the batch has more than %d bytes of state; read fewer keys or states"
-                          .formatted(MAX_BATCH_BYTES)));
+                          .formatted(maxBytes)));
+            } else if (!batch.isDone() && !tryReserve.test(state.getByteCount())) {
+              batch.completeExceptionally(
+                  new RequestException(ReadKeys.OVERLOADED, "pending queries hold too much state"));
+            } else if (remainingCount.decrementAndGet() == 0) {
+              batch.complete(states.stream().map(CompletableFuture::join).toList());
             }
           });
     }
-    Futures.onCompletion(
-        CompletableFuture.allOf(states.toArray(CompletableFuture<?>[]::new)),
-        (unused, cause) -> {
-          if (cause == null) {
-            batch.complete(states.stream().map(CompletableFuture::join).toList());
-          }
-        });
     Futures.onCompletion(
         batch,
         (unused, cause) -> {

@@ -25,6 +25,8 @@ public final class RecordJsonWriter {
   public static final Pattern INVALID_BYTE_ESCAPE =
       Pattern.compile("\\\\(?:\\\\|u(?i:D[89AB])..\\\\u....|u((?i:DC)\\p{XDigit}{2}))");
 
+  private static final JsonFactory FACTORY = new JsonFactory();
+
   private interface ValueWriter {
     void writeValue(JsonGenerator generator) throws IOException;
   }
@@ -49,7 +51,7 @@ public final class RecordJsonWriter {
   public static String formatExactly(Schema schema, Bytes record) {
     RecordJsonWriter writer = createExactWriter(schema);
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    try (JsonGenerator generator = new JsonFactory().createGenerator(output)) {
+    try (JsonGenerator generator = FACTORY.createGenerator(output)) {
       writer.writeRecord(generator, record.array(), record.offset(), record.length());
     } catch (IOException e) {
       throw new UncheckedIOException(e);

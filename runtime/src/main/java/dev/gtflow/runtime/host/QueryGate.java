@@ -3,13 +3,16 @@ package dev.gtflow.runtime.host;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.query.ReadKeys;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.node.TaskErrors;
 import dev.gtflow.runtime.query.PendingQuery;
 import dev.gtflow.runtime.query.TaskQueries;
+import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.storage.Log;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +42,7 @@ final class QueryGate {
 
   private final TaskId task;
   private final EventLoop loop;
+  private final Counter keyCounter;
   private final TaskQueries queries;
   private final Optional<Log> checkpointLog;
   private final Map<CompletableFuture<ReadKeys.Response>, Admission> admissions =
@@ -50,9 +54,15 @@ final class QueryGate {
   private long pendingBytes;
 
   /** A task without a {@code checkpointLog} has no state. */
-  QueryGate(TaskId task, EventLoop loop, TaskQueries queries, Optional<Log> checkpointLog) {
-    this.task = task;
-    this.loop = loop;
+  QueryGate(
+      TaskSpec spec, NodeServices services, TaskQueries queries, Optional<Log> checkpointLog) {
+    task = spec.id();
+    loop = services.getMainLoop();
+    keyCounter =
+        services
+            .metrics()
+            .counter(
+                "gtflow_queried_keys_total", "Keys of admitted queries.", "job", spec.job().name());
     this.queries = queries;
     this.checkpointLog = checkpointLog;
   }
@@ -65,6 +75,7 @@ final class QueryGate {
     CompletableFuture<ReadKeys.Response> result = new CompletableFuture<>();
     admissions.put(result, new Admission(query, loop.nowNanos(), byteCount));
     pendingBytes += byteCount;
+    keyCounter.add(request.keys().size());
     CompletableFuture<Void> confirmed = requestConfirmation();
     Futures.onCompletion(
         query.getResponse(),

@@ -250,10 +250,7 @@ final class TaskHandle {
     if (queryGate == null) {
       queryGate =
           new QueryGate(
-              spec.id(),
-              services.getMainLoop(),
-              task.getQueries(),
-              Optional.ofNullable(findCheckpointLog()));
+              spec, services, task.getQueries(), Optional.ofNullable(findCheckpointLog()));
     }
     return queryGate.readKeys(request, nodeImageBytes);
   }

@@ -7,7 +7,7 @@ import dev.gtflow.api.codec.Text;
 import org.jspecify.annotations.Nullable;
 
 /** A column whose content is one array, its cell, for each key that has any. */
-abstract class CellColumn extends UpdatedColumn {
+abstract class CellColumn extends UpdatedColumn implements UndoableColumn {
   private static final int CACHE_LINE_BYTES = 64;
   private static final int MAX_PREFETCHED_BYTES = 512;
 
@@ -36,8 +36,13 @@ abstract class CellColumn extends UpdatedColumn {
     }
   }
 
-  /** Replaces a cell for the length of a read, and returns the previous one. */
-  byte @Nullable [] swapCell(int slot, byte @Nullable [] cell) {
+  @Override
+  public final byte @Nullable [] viewCell(int slot) {
+    return cells.get(slot);
+  }
+
+  @Override
+  public byte @Nullable [] swapCell(int slot, byte @Nullable [] cell) {
     byte[] previous = cells.get(slot);
     cells.set(slot, cell);
     return previous;

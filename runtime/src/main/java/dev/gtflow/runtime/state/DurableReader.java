@@ -38,7 +38,7 @@ public final class DurableReader {
   private final KeyedStore store;
   private final ColumnSet columns;
   private final BitSet savedWords = new BitSet();
-  private final List<CellColumn> savedColumns = new ArrayList<>();
+  private final List<UndoableColumn> savedColumns = new ArrayList<>();
 
   /** The written sections, oldest first, and then the open one. */
   private final Deque<SectionUndo> sections = new ArrayDeque<>();
@@ -83,7 +83,7 @@ public final class DurableReader {
       }
       if (column instanceof RowColumn<?> row) {
         savedWords.set(row.getFirstWord(), row.getEndWord());
-      } else if (column instanceof CellColumn cells && !savedColumns.contains(cells)) {
+      } else if (column instanceof UndoableColumn cells && !savedColumns.contains(cells)) {
         savedColumns.add(cells);
       }
     }

@@ -145,9 +145,7 @@ public final class KeyedStore {
   public TimerColumn createTimers(String name) {
     TimerColumn column = addColumn(name, new TimerColumn(this, name));
     cache.timerIndexes.add(column.getIndex());
-    accessorsByName.put(
-        name,
-        StateAccessor.ofNumber(column::isSet, column::getTimeMillis, column::set, column::cancel));
+    accessorsByName.put(name, column.createAccessor());
     return column;
   }
 

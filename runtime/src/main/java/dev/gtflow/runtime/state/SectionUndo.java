@@ -18,7 +18,7 @@ final class SectionUndo {
 
   private final KeyedStore store;
   private final int[] words;
-  private final List<CellColumn> cellColumns;
+  private final List<UndoableColumn> cellColumns;
 
   /** An element is valid only if {@link #slots} confirms it, so a reset clears nothing. */
   private int[] entriesBySlot = new int[0];
@@ -38,7 +38,7 @@ final class SectionUndo {
   private boolean isWritten;
 
   /** Saves the {@code words} of each row, and its cells in {@code cellColumns}. */
-  SectionUndo(KeyedStore store, int[] words, List<CellColumn> cellColumns) {
+  SectionUndo(KeyedStore store, int[] words, List<UndoableColumn> cellColumns) {
     this.store = store;
     this.words = words;
     this.cellColumns = cellColumns;
@@ -86,7 +86,7 @@ final class SectionUndo {
       fields[entryCount * words.length + index] = rows[row + words[index]];
     }
     for (int index = 0; index < cellColumns.size(); index++) {
-      byte[] cell = cellColumns.get(index).cells.get(slot);
+      byte[] cell = cellColumns.get(index).viewCell(slot);
       if (cell != null) {
         cell = cell.length > MAX_SAVED_CELL_BYTES ? UNSAVED_CELL : cell.clone();
         cellBytes += SlotArray.estimateBytes(cell);
@@ -133,7 +133,7 @@ final class SectionUndo {
   /** Returns whether {@link #swapContent} restores the entry's cell of {@code column}. */
   @SuppressWarnings("ReferenceEquality") // The marker differs from an empty cell by its identity.
   boolean hasSavedCell(int entry, UpdatedColumn column) {
-    int index = column instanceof CellColumn cellColumn ? cellColumns.indexOf(cellColumn) : -1;
+    int index = column instanceof UndoableColumn cellColumn ? cellColumns.indexOf(cellColumn) : -1;
     return index >= 0 && cells.get(entry * cellColumns.size() + index) != UNSAVED_CELL;
   }
 

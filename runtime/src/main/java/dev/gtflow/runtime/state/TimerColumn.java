@@ -3,12 +3,20 @@ package dev.gtflow.runtime.state;
 import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.operator.KeyedTimer;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** At most one deadline for each key, ordered across keys. */
-public final class TimerColumn extends UpdatedColumn implements KeyedTimer, TimerQueue, SlotTimer {
+public final class TimerColumn extends UpdatedColumn
+    implements KeyedTimer, TimerQueue, SlotTimer, UndoableColumn {
   private final DeadlineQueue queue;
   private final TimerIndex storedIndex;
   private long maxDeadline;
+
+  /** Whether the accessor shows {@link #swappedCell}. The queue's order must not change. */
+  private boolean isSwapped;
+
+  private byte @Nullable [] swappedCell;
 
   TimerColumn(KeyedStore store, String name) {
     super(store);
@@ -19,6 +27,29 @@ public final class TimerColumn extends UpdatedColumn implements KeyedTimer, Time
 
   TimerIndex getIndex() {
     return storedIndex;
+  }
+
+  StateAccessor createAccessor() {
+    return StateAccessor.ofNumber(
+        () -> isSwapped ? swappedCell != null : isSet(),
+        () -> swappedCell == null ? getTimeMillis() : ByteBuffer.wrap(swappedCell).getLong(),
+        this::set,
+        this::cancel);
+  }
+
+  @Override
+  public byte @Nullable [] viewCell(int slot) {
+    return queue.contains(slot)
+        ? ByteBuffer.allocate(Long.BYTES).putLong(queue.getDeadline(slot)).array()
+        : null;
+  }
+
+  @Override
+  public byte @Nullable [] swapCell(int slot, byte @Nullable [] cell) {
+    byte[] previous = swappedCell;
+    swappedCell = cell;
+    isSwapped = !isSwapped;
+    return previous;
   }
 
   @Override

@@ -91,7 +91,7 @@ final class ValueColumn<T> extends CellColumn implements ValueState<T>, Converti
   }
 
   @Override
-  byte @Nullable [] swapCell(int slot, byte @Nullable [] cell) {
+  public byte @Nullable [] swapCell(int slot, byte @Nullable [] cell) {
     if (cache != null) {
       cache.remove(slot);
     }

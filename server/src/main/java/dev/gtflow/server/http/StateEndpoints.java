@@ -20,7 +20,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
+import java.util.stream.Collector;
 import java.util.stream.Collectors;
 
 /** The HTTP endpoints that query, replace and delete keyed state. */
@@ -30,6 +32,11 @@ public final class StateEndpoints {
   private static final List<String> QUERY_PARAMETERS = List.of("states");
   private static final int MAX_READER_COUNT = 256;
   private static final int MAX_BATCH_BODY_BYTES = 1 << 20;
+
+  /** Both count encoded state, whose JSON may be ten times as large. */
+  private static final int MAX_BATCH_STATE_BYTES = 2 << 20;
+
+  private static final int MAX_HELD_BYTES = 8 << 20;
   private static final Map<String, Integer> STATUS_BY_CODE =
       Map.of(
           AdminErrors.UNKNOWN_JOB,
@@ -53,6 +60,9 @@ public final class StateEndpoints {
   /** The requests for one stage share a reader, which combines them. Main loop only. */
   private final Map<StateRoute.Request, AsyncStateReader> readers = new HashMap<>();
 
+  /** The state that has arrived for requests whose reply does not exist yet. */
+  private final AtomicLong heldBytes = new AtomicLong();
+
   public StateEndpoints(StateService service) {
     this.service = service;
     directory = service.getDirectory();
@@ -75,22 +85,11 @@ public final class StateEndpoints {
   }
 
   private CompletableFuture<HttpReply> readState(HttpCall call) {
-    String key = call.getPathParameter("key");
-    return createReply(
-        callReader(call, reader -> reader.readState(key))
-            .thenApplyAsync(KeyState::toJson, call.executor()));
+    return queryKeys(call, List.of(call.getPathParameter("key")), Collectors.joining());
   }
 
   private CompletableFuture<HttpReply> readStates(HttpCall call) {
-    List<String> keys = parseKeys(call.body());
-    return createReply(
-        callReader(call, reader -> reader.readStates(keys))
-            .thenApplyAsync(
-                states ->
-                    states.stream()
-                        .map(KeyState::toJson)
-                        .collect(Collectors.joining(",", "[", "]")),
-                call.executor()));
+    return queryKeys(call, parseKeys(call.body()), Collectors.joining(",", "[", "]"));
   }
 
   private CompletableFuture<HttpReply> replaceState(HttpCall call, String json) {
@@ -104,8 +103,8 @@ public final class StateEndpoints {
     return createReply(service.replaceState(request).thenApply(ReplaceState.Response::json));
   }
 
-  private <T> CompletableFuture<T> callReader(
-      HttpCall call, Function<AsyncStateReader, CompletableFuture<T>> action) {
+  private CompletableFuture<HttpReply> queryKeys(
+      HttpCall call, List<String> keys, Collector<CharSequence, ?, String> joiner) {
     StateRoute.Request subject =
         new StateRoute.Request(
             call.getPathParameter("job"),
@@ -113,8 +112,20 @@ public final class StateEndpoints {
             call.findQueryParameter("states")
                 .map(names -> List.of(names.split(",", -1)))
                 .orElse(List.of()));
-    return CompletableFuture.completedFuture(subject)
-        .thenComposeAsync(unused -> action.apply(getReader(subject)), directory.loop());
+    AtomicLong ownBytes = new AtomicLong();
+    IntPredicate tryReserve =
+        byteCount -> {
+          ownBytes.addAndGet(byteCount);
+          return heldBytes.addAndGet(byteCount) <= MAX_HELD_BYTES;
+        };
+    return createReply(
+        CompletableFuture.completedFuture(subject)
+            .thenComposeAsync(
+                unused -> getReader(subject).readStates(keys, MAX_BATCH_STATE_BYTES, tryReserve),
+                directory.loop())
+            .thenApplyAsync(
+                states -> states.stream().map(KeyState::toJson).collect(joiner), call.executor())
+            .whenComplete((json, cause) -> heldBytes.addAndGet(-ownBytes.get())));
   }
 
   private AsyncStateReader getReader(StateRoute.Request subject) {

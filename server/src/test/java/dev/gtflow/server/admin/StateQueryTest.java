@@ -87,7 +87,7 @@ class StateQueryTest {
   @Test
   void returnsTheDurableVersionWhileAChangeAndADeletionAreInFlight() {
     sendAndFlush("a,1", "b,1");
-    AsyncStateReader smallStates = createReader("row", "last", "list", "map");
+    AsyncStateReader smallStates = createReader("row", "last", "list", "map", "due");
     List<String> keys = List.of("a", "new");
     String before = await(() -> smallStates.readStates(keys)).toString();
     CompletableFuture<Void> sent = processWithoutCommit("a,2", "new,1", "b,0");
@@ -201,18 +201,21 @@ class StateQueryTest {
     var list = context.getListState("list", Codecs.LONG);
     var map = context.getMapState("map", Codecs.LONG, Codecs.LONG);
     var ordered = context.getOrderedMapState("ordered", Codecs.LONG, Codecs.LONG);
+    var timer = context.getTimer("due", timeMillis -> {});
     return line -> {
       processedCount++;
       long count = Long.parseLong(line.toString().split(",", -1)[1]);
       row.add(Field.COUNT, 1);
       last.set(line.toString());
+      timer.set(Long.MAX_VALUE / 2 + count);
       for (long index = 0; index < count; index++) {
         list.add(index);
         map.put(index, index);
         ordered.put(index, index, index);
       }
       if (count == 0) {
-        Stream.<Runnable>of(row::clear, last::clear, list::clear, map::clear, ordered::clear)
+        Stream.<Runnable>of(
+                row::clear, last::clear, list::clear, map::clear, ordered::clear, timer::cancel)
             .forEach(Runnable::run);
       }
     };
