@@ -33,7 +33,13 @@ public final class RangePolicy {
    */
   private static final long STORED_BYTES_PER_COST_SECOND = 12 << 20;
 
-  private static final long MAX_COST_SECONDS = 60;
+  private static final long MAX_COST_SECONDS = 300;
+
+  /**
+   * A split of gigabytes slows its keys for minutes, so it comes too late for a backlog. Growing
+   * state gets a second range for each node of four cores at this fraction of the size limit.
+   */
+  private static final int EARLY_SPLIT_DIVISOR = 64;
 
   /** A key with this share of a busy range's load gets a range of its own. */
   private static final int HOT_KEY_PERCENT = 40;
@@ -123,7 +129,7 @@ public final class RangePolicy {
               .formatted(reason, load.cluster().getNodeCount()));
     }
     // Keys, unlike their load, are spread evenly over the hashes.
-    return range.storedBytes() > limits.maxRangeBytes()
+    return range.storedBytes() > limits.maxRangeBytes() / getSizeDivisor(rangeCount)
         ? splitByWidth(range, List.of(0.5), "it stores " + (range.storedBytes() >> 20) + " MiB")
         : Optional.empty();
   }
@@ -132,6 +138,13 @@ public final class RangePolicy {
   private boolean hasSpareCores() {
     return 2L * load.ranges().stream().mapToInt(RangeLoad::busyPermille).sum()
         < load.cluster().sumMillicores();
+  }
+
+  /** Returns by how much the size limits are lower while the group has {@code count} ranges. */
+  private int getSizeDivisor(int count) {
+    long earlyCount =
+        Math.min(2L * load.cluster().getNodeCount(), load.cluster().sumMillicores() / 2000);
+    return count < earlyCount ? EARLY_SPLIT_DIVISOR : 1;
   }
 
   /** Each round of splits takes a warm-up, so a full range gets its share of the cores at once. */
@@ -251,7 +264,8 @@ public final class RangePolicy {
       RangeLoad second = load.ranges().get(index + 1);
       if (streakMillis.applyAsLong(first, load.timeMillis()) >= delayMillis
           && !load.startsAtInitialBoundary(second.entry())
-          && first.storedBytes() + second.storedBytes() <= limits.getMaxMergedBytes()
+          && first.storedBytes() + second.storedBytes()
+              <= limits.getMaxMergedBytes() / getSizeDivisor(rangeCount - indexes.size() - 1)
           && first.surplus().isEmpty()
           && second.surplus().isEmpty()) {
         indexes.add(index++);

@@ -217,21 +217,21 @@ class RangePolicyTest {
   }
 
   @Test
-  void splitsLargeRangesOnlyForALastingLoad() {
+  void splitsGrowingStateEarlyAndLargeRangesOnlyForALastingLoad() {
     totalBytes = 4L << 30;
     cluster = new ClusterLoad(Collections.nCopies(3, new ClusterLoad.Node(4000, 50)));
-    setEvenLoad(1200);
-    runFor(Duration.ofMinutes(1));
-    setEvenLoad(2400);
-    runFor(Duration.ofSeconds(50));
-    assertThat(descriptions).isEmpty();
+    runFor(Duration.ofHours(1));
+    assertThat(descriptions).hasSize(3).allMatch(text -> text.contains("it stores"));
 
-    runFor(Duration.ofSeconds(20));
+    setEvenLoad(4200);
+    runFor(Duration.ofSeconds(50));
     assertThat(map.entries()).hasSize(6);
+    runFor(Duration.ofMinutes(3));
+    assertThat(map.entries()).hasSize(12);
 
     setEvenLoad(100_000);
     runFor(Duration.ofMinutes(10));
-    assertThat(map.entries()).as("the threads already use half of the cores").hasSize(6);
+    assertThat(map.entries()).as("the threads already use half of the cores").hasSize(12);
   }
 
   @Test
