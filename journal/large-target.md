@@ -85,7 +85,7 @@ sockets. All files were in the page cache or could enter it. Single runs at `947
 
 The target of a third of Flink's CPU time is **missed**. Of ours with large values, a fifth each went to the collector, to sockets and to extents: every byte is written 16 times. An id is stored twice, once in its timer's index.
 
-With `plainState=true`, 50 million events took **13 µs each** on the shared cores, and reached 200,000 events/s. A third of that is searches and insertions in the sorted pages of the map and the list, and a tenth is page reads.
+With `plainState=true`, 50 million events took **13 µs each** on the shared cores, and reached 200,000 events/s. A third of that is searches and insertions in the sorted pages of the map and the list, and a tenth is page reads. [It has since changed](plain-collections.md).
 
 ## Wrong guesses and rejected designs
 
@@ -101,6 +101,3 @@ With `plainState=true`, 50 million events took **13 µs each** on the shared cor
 1. Overlap a server's reads by default: more partitions on servers with several cores, or a split of a task that mostly waits for reads.
 2. Count a task's read time when the controller judges a slow node.
 3. Run the routine case for ten minutes, with the outage of gateways, with doubled partitions and with a tenth of the state; then the `cluster` preset.
-4. Maps: hash their changes instead of sorting them at each put, and sort at the flush.
-5. Large values: store them apart from their keys, so that merges do not rewrite them.
-6. Sweep while flushes wait for space, also if no sweep is due. A growing store needs room for its upper levels a second time.

@@ -34,4 +34,3 @@ Seeds are for `simulation/simulate SEED` on commit c40b76b4, where 698 of 700 se
 |---|---|
 | A missing `cluster.crt` is reported as a file without valid certificates; `cluster stop` can return about 3 s before its processes have left | An independent trial of scoped tokens |
 | No test fails if a failover ignores the relays that its own commit chooses | Its author's mutation |
-| With 120 tasks on heaps of 512 MiB, a load of 340,000 values of 1 KB ended with a failed `send` or a lost node | One run on ad66d15b, beside other clusters; the load passed when repeated alone. Not analysed |
