@@ -30,9 +30,6 @@ final class FlushSchedule {
    */
   private static final int LARGE_TAIL_DIVISOR = 3;
 
-  /** Rows count this often toward that size: their deltas are small, and are replayed quickly. */
-  private static final int ROW_WEIGHT = 6;
-
   private final KeyedStore store;
   private final RunContext context;
   private boolean isDue;
@@ -107,11 +104,8 @@ final class FlushSchedule {
   }
 
   private long getMaxUnflushedBytes() {
-    long limitBytes = store.getNodeMemory().getLimitBytes();
-    long rowBytes = (long) Long.BYTES * store.getTable().rows.length;
     return Math.max(
-        limitBytes / TAIL_DIVISOR,
-        Math.min(Math.max(store.getUsedBytes(), ROW_WEIGHT * rowBytes), limitBytes)
-            / LARGE_TAIL_DIVISOR);
+        store.getNodeMemory().getLimitBytes() / TAIL_DIVISOR,
+        Math.min(store.getUsedBytes(), store.getNodeMemory().getLimitBytes()) / LARGE_TAIL_DIVISOR);
   }
 }

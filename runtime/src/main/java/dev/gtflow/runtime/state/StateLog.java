@@ -41,10 +41,9 @@ public final class StateLog implements CheckpointParticipant {
 
   /**
    * Such a head will probably be logged whole again after the flush. At its plain cost, those
-   * updates alone would start the next flush, and a large table would never get to log deltas. The
-   * flush and a sweep write it again, so the deltas may take four times its size.
+   * updates alone would start the next flush, and a large table would never get to log deltas.
    */
-  private static final int REWRITTEN_HEAD_WEIGHT = 9;
+  private static final int REWRITTEN_HEAD_WEIGHT = 3;
 
   /** A store keeps the buffer of its sections up to this size, or this fraction of its own. */
   private static final long RETAINED_BUFFER_BYTES = 4 << 20;
