@@ -114,14 +114,39 @@ fourfold toward the tail's size. Three smaller changes came from a profile: a bi
 
 That **misses** the target of 600 ns. The first change alone took one node with a million keys from 136 to 68 disk bytes an event, in one run each; the others were not timed apart. It allows a tail of up to twice
 the heads. With a million keys in one task and three servers on three busy cores, three kills stalled it for 4.0 to 5.2 s before and 3.9 to 4.4 s after, so no price showed. Both miss the target of 3 s. After the first change, a task spent 15% in flushes, 38% in sections and 16% selecting and copying rows: each reads rows that have left the processor's cache.
-Encoding a batch's deltas while its rows are still there, and first updates that refer to the stored head, would remove most of that.
+
+`BatchRows` now encodes a batch's deltas while its rows are still there. In local profiles, copying rows and writing sections fell from 4.1 to 3.4 times the parser's time. On the idle machine that did **not** show:
+
+| Two alternating exact runs of the command above, with `--partitions 3` | ns an event | Disk bytes an event | p99 of acknowledgments |
+|---|---|---|---|
+| `9acb93c8` | 838, 869 | 55, 56 | 0.35 to 0.40 s |
+| `bebc9001` | 1,273, 1,311 | 175, 175 | 1.0 s |
+
+**The regression remains.** Its cause is the cycle: about every 13 s a task writes each head three times, as a whole update, in the flush and in a sweep. Batch deltas have a longer slot number, and repeat for hot keys, which may shorten that cycle.
+
+The commit "Flush a large table of rows a third as often" allowed a tail of five times the heads, and the next one removed it. With one task and one copy on three busy cores, it took 950 ns and 26 disk bytes an event, instead of
+1,080 and 47, in one run each. But with three servers there, a kill had no output for the 5 s until the node's return, and 13 s in all. The short tail had output after 5.2 and 6.0 s, although that return then stalled it for 12 and 17 s.
+Those cores were saturated, so the price needs a run on idle ones.
+
+## Large values
+
+With values of 1,000 bytes, a record takes 54 to 62 µs on busy cores. The task has 24% of that, main loops 18%, JIT compilers 17%, extents 14%, the collector 14%, and merges with their reads 7%.
+
+| Option | Result |
+|---|---|
+| Upper levels of 65% instead of 40% for large entries, in `97fe1849`, since removed | Merges wrote 2.7 to 2.8 times the flushes instead of 3.2 to 3.4 in `RunStoreBenchmark`. But a copy peaked at 2.0 bytes for each live one instead of 1.5 to 1.7, and a cluster saved no CPU time: 58 against 54 µs, one run each |
+| Values apart from their keys | Not built. On paper, cleaning a log in order at that space writes each byte 1.45 times instead of 4.3, which saves about a fifth of the CPU time. Each miss then reads a second page, unless the keys fit in memory |
+| A timer's entry with the key's fingerprint instead of the key | Not built. On paper it takes an id from 7.9 to 5.7 disk bytes for each live one, but needs lookups by hash, and must survive collisions |
+| No whole load of a map with large values; no parsing of the mount table for each extent | They were 6% and 1.6% of their profiles. Not measured again |
+
+A third of Flink's CPU time therefore needs a cheaper path for each byte, and not only fewer bytes.
 
 ## What remains, in order
 
-1. A flush runs on the task's thread, and sorts all dirty keys at once: about 0.8 s for a million keys.
-2. A split or a migration copies the timer indexes and broadcast tables while its keys pause. With an unchanged range, it could share them.
-3. A migration's check of all values in the background, and conversion in merges.
-4. The state limit, the index cache and the buffers are still separate shares of the heap, and direct buffers are in none. Values' sizes are estimates.
-5. One call that writes more than the memory cannot wait for its flush to be stored.
-6. Placement and `status` still weigh the state that cannot be evicted (`StateCapacity`), which is now tiny. That code can probably go.
-7. Small state costs 21 ns an event more than in 9acb93c8, and the interval join is not profiled.
+1. Large tables of rows: a flush of nearly all keys could replace the base, and first updates could refer to the stored head. Measure the longer tail's failover on idle cores.
+2. A flush runs on the task's thread, and sorts all dirty keys at once: about 0.8 s for a million keys.
+3. One call that writes more than the memory cannot wait for its flush to be stored.
+4. Placement and `status` still weigh the state that cannot be evicted (`StateCapacity`), which is now tiny. That code can probably go.
+5. Small state costs 21 ns an event more than in 9acb93c8, and the interval join is not profiled.
+
+[The memory budget](memory-budget.md) and [the check of migrations](migration-check.md) have their own lists.
