@@ -26,7 +26,8 @@ Output was complete after 0.6 s, and the removal, for which no time is promised,
 ## A shard that exceeds the drawn memory budget
 
 Seed 44 with `--jobs GENERATED` failed because a server without tasks exceeded a budget of 256 KiB. It held one shard of 423 KB: a merged task had stored 1.7 MB of inherited state in one entry, which the default of 2 MiB allows.
-A journal must admit such a shard, or the log would never advance, and no real node has so small a budget. The check now allows one frame more, but only on a process that has received a frame above half of its budget.
+A journal must admit such a shard, or the log would never advance, and no real node has so small a budget. The check allows one shard more, but only one above half of the budget, and only while a journal has yet to write it.
+A first version allowed it for the rest of the process's life after any such frame.
 
 ## Bookmarks during an idle period
 

@@ -260,7 +260,8 @@ final class Administrator {
         .repartitionJob(target.getJobName(), count, stageCounts)
         .exceptionallyCompose(
             cause ->
-                !stageCounts.isEmpty()
+                !target.equals(job)
+                        && !stageCounts.isEmpty()
                         && RequestException.from(cause)
                             .getMessage()
                             .contains("is not partitioned by its key")

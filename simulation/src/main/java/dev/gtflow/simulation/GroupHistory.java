@@ -1,7 +1,6 @@
 package dev.gtflow.simulation;
 
 import dev.gtflow.client.SinkBatch;
-import dev.gtflow.protocol.group.GroupId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,7 +18,7 @@ final class GroupHistory {
 
   private record Delivery(RecordId record, Transaction transaction, long time) {}
 
-  private final GroupId group;
+  private final String group;
   private final Function<SinkBatch, List<String>> keyLister;
   private final List<Delivery> deliveries = new ArrayList<>();
   private final Map<RecordId, Transaction> lastTransactions = new HashMap<>();
@@ -30,7 +29,7 @@ final class GroupHistory {
   private long time;
 
   /** {@code keyLister} returns the key by which each record is ordered, or nothing. */
-  GroupHistory(GroupId group, Function<SinkBatch, List<String>> keyLister) {
+  GroupHistory(String group, Function<SinkBatch, List<String>> keyLister) {
     this.group = group;
     this.keyLister = keyLister;
   }

@@ -4,9 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.client.AsyncGroupReader;
-import dev.gtflow.client.AsyncReader;
 import dev.gtflow.client.GroupOptions;
-import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.env.EventLoop;
@@ -51,7 +49,7 @@ final class GroupMembers {
     this.job = job;
     random = simulator.createRandom();
     group = new GroupId(sinkName, "group");
-    history = new GroupHistory(group, batch -> job.listOrderKeys(sinkName, batch));
+    history = new GroupHistory(group.toString(), batch -> job.listOrderKeys(sinkName, batch));
     members.add(new Member());
     changeMembers();
   }
@@ -79,33 +77,13 @@ final class GroupMembers {
                 .formatted(group, history.countProcessedRecords(), expectedCount));
   }
 
-  /** Compares the deliveries with the order in which a reader of the whole sink gets each key. */
   CompletableFuture<List<SinkBatch>> readWholeSink() {
-    AsyncReader reader =
-        new AsyncReader(
-            cluster.connect(cluster.startClient(Permission.READ)),
-            job.getJobName(),
-            group.sinkName(),
-            ReaderOptions.TO_END);
-    return collectBatches(reader, new ArrayList<>());
+    return WholeSink.readBatches(simulator, cluster, job.getJobName(), group.sinkName());
   }
 
+  /** Compares the deliveries with the order in which a reader of the whole sink gets each key. */
   void checkOrder(List<SinkBatch> wholeSink) {
     history.checkOrder(wholeSink);
-  }
-
-  private CompletableFuture<List<SinkBatch>> collectBatches(
-      AsyncReader reader, List<SinkBatch> batches) {
-    return reader
-        .readNext()
-        .thenComposeAsync(
-            batch -> {
-              batch.ifPresent(batches::add);
-              return batch.isEmpty()
-                  ? CompletableFuture.completedFuture(batches)
-                  : collectBatches(reader, batches);
-            },
-            action -> simulator.schedule(0, action));
   }
 
   private void changeMembers() {

@@ -65,9 +65,11 @@ final class NodeInvariants {
     MemoryBudget budget = node.getProcess().getMemoryBudget();
     long excessBytes = budget.getUsedBytes() - budget.getLimitBytes();
     // An empty journal admits one shard of any size, which a drawn budget may be smaller than.
-    int frameBytes = node.getProcess().getMaxReceivedFrameBytes();
-    long shardBytes = frameBytes > budget.getLimitBytes() / 2 ? frameBytes : 0;
-    if (excessBytes > shardBytes + BOUND_EXCESS_BYTES * node.getNode().getTaskStatuses().size()) {
+    int shardBytes = node.getNode().getStorage().getLargestQueuedShardBytes();
+    if (shardBytes > budget.getLimitBytes() / 2) {
+      excessBytes -= shardBytes;
+    }
+    if (excessBytes > BOUND_EXCESS_BYTES * node.getNode().getTaskStatuses().size()) {
       throw new Violation(node + " exceeds its memory budget by " + excessBytes + " bytes");
     }
   }

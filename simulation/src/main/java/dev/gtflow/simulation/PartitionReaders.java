@@ -13,8 +13,8 @@ import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.runtime.route.RouteService;
-import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -22,7 +22,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Follows one sink with a reader for each of its initial partitions, through all splits and merges.
- * Together they must get each offset once, also when they restart from their cursors.
+ * Together they must get each offset once, also when they restart from their cursors. Each gets a
+ * partition's offsets in ascending order, and each key's order holds until one accepts disorder.
  */
 final class PartitionReaders {
   /** In this many batches, a reader restarts once. */
@@ -32,8 +33,16 @@ final class PartitionReaders {
   private final JobHistory history;
   private final String sinkName;
   private final RandomGenerator random;
-  private final Map<TaskId, BitSet> readOffsets = new HashMap<>();
+  private final Map<Position, Long> lastOffsets = new HashMap<>();
+  private final GroupHistory deliveries;
+
+  /** One transaction has the records of all readers, so none may be repeated. */
+  private final GroupHistory.Transaction transaction;
+
   private long recordCount;
+  private boolean acceptsDisorder;
+
+  private record Position(int readerNumber, int groupId, int partition) {}
 
   PartitionReaders(
       SimulatedCluster cluster,
@@ -44,6 +53,11 @@ final class PartitionReaders {
     this.history = history;
     this.sinkName = sinkName;
     this.random = random;
+    deliveries =
+        new GroupHistory(
+            "the partition readers of " + sinkName,
+            batch -> history.listOrderKeys(sinkName, batch));
+    transaction = deliveries.beginTransaction();
     connection = cluster.connect(cluster.startClient(Permission.READ));
     JobEndpoints.Generation first =
         RouteService.describeEndpoints(job).sinks().stream()
@@ -71,6 +85,17 @@ final class PartitionReaders {
                 .formatted(sinkName, recordCount, expectedCount));
   }
 
+  String getSinkName() {
+    return sinkName;
+  }
+
+  /** Compares the deliveries with the order in which a reader of the whole sink gets each key. */
+  void checkOrder(List<SinkBatch> wholeSink) {
+    if (!acceptsDisorder) {
+      deliveries.checkOrder(wholeSink);
+    }
+  }
+
   private void startReader(int number, Cursor cursor) {
     ReaderOptions options = ReaderOptions.FOLLOW.withPartitions(Set.of(number)).withCursor(cursor);
     readNext(number, new AsyncReader(connection, history.getJobName(), sinkName, options));
@@ -94,16 +119,15 @@ final class PartitionReaders {
   }
 
   private void handleBatch(int number, AsyncReader reader, SinkBatch batch) {
-    TaskId task = new TaskId(0, batch.groupId(), batch.partition());
-    BitSet offsets = readOffsets.computeIfAbsent(task, unused -> new BitSet());
+    Position position = new Position(number, batch.groupId(), batch.partition());
     for (long offset : batch.streamOffsets().toArray()) {
-      if (offsets.get((int) offset)) {
+      Long previous = lastOffsets.put(position, offset);
+      if (previous != null && previous >= offset) {
         throw new Violation(
-            "the reader of partition %d of %s got offset %d of task %s again"
-                .formatted(number, sinkName, offset, task));
+            "%s of %s got offset %d after %d".formatted(position, sinkName, offset, previous));
       }
-      offsets.set((int) offset);
     }
+    transaction.addBatches(List.of(batch));
     recordCount += batch.recordCount();
     if (random.nextInt(BATCHES_PER_RESTART) == 0) {
       Cursor cursor = Cursor.decode(reader.getCursor().encode());
@@ -120,6 +144,7 @@ final class PartitionReaders {
       throw new Violation(
           "the reader of partition " + number + " of " + sinkName + " failed: " + message);
     }
+    acceptsDisorder = true;
     startReader(number, Cursor.decode(message.substring(message.lastIndexOf(' ') + 1)));
   }
 }

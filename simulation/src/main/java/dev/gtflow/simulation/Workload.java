@@ -238,6 +238,11 @@ final class Workload {
     rangeChangers.forEach(changer -> waitUntilClear(changer::findLeftover, OPERATION_TIMEOUT));
     if (partitionReaders != null) {
       waitUntilClear(partitionReaders::findMissingRecords, OPERATION_TIMEOUT);
+      CompletableFuture<List<SinkBatch>> wholeSink =
+          WholeSink.readBatches(
+              simulator, cluster, history.getJobName(), partitionReaders.getSinkName());
+      awaitOperation("the read of the partition readers' sink", wholeSink);
+      partitionReaders.checkOrder(wholeSink.join());
     }
     return rangeChangers.stream().mapToInt(RangeChanger::getChangeCount).sum();
   }

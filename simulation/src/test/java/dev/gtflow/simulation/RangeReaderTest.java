@@ -269,6 +269,13 @@ class RangeReaderTest {
     assertThatThrownBy(() -> job.trimSink(reads.get(3).cursor()))
         .hasMessageContaining("hold older records");
     assertCounts(job.readToEnd(TO_END).records(), 1, 5);
+    // Whether or not it succeeds, the trim of one reader must keep the records of the others.
+    job.await(
+        new SinkTrimmer(job.watchRoutes(), RangeTestJob.SINK, reads.get(0).cursor())
+            .trimRecords()
+            .handle((unused, failure) -> true));
+    assertThat(job.readToEnd(TO_END).records())
+        .containsAll(reads.stream().skip(1).flatMap(read -> read.records().stream()).toList());
     job.await(
         new SinkTrimmer(
                 job.watchRoutes(), RangeTestJob.SINK, reads.stream().map(Read::cursor).toList())

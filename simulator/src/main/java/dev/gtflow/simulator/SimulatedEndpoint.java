@@ -62,7 +62,6 @@ final class SimulatedEndpoint implements Network {
   private long receivedByteCount;
   private long writeCount;
   private long readCount;
-  private int maxReceivedFrameBytes;
 
   SimulatedEndpoint(
       Simulator simulator,
@@ -222,10 +221,6 @@ final class SimulatedEndpoint implements Network {
     return readCount;
   }
 
-  int getMaxReceivedFrameBytes() {
-    return maxReceivedFrameBytes;
-  }
-
   long getFrameCount() {
     return frameCount;
   }
@@ -288,7 +283,6 @@ final class SimulatedEndpoint implements Network {
           simulator.chargeTime(network.computeReceiveCostNanos(frame.length(), startsPacket));
           receivedByteCount += frame.length();
           readCount += startsPacket ? 1 : 0;
-          maxReceivedFrameBytes = Math.max(maxReceivedFrameBytes, frame.length());
           // A connection to another name is another socket, with a handshake of its own.
           Connection inbound = connections.get(outbound.localName);
           boolean isAccepted =

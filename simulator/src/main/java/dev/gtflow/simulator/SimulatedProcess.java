@@ -149,10 +149,6 @@ public final class SimulatedProcess implements Environment {
     return disk;
   }
 
-  public int getMaxReceivedFrameBytes() {
-    return endpoint.getMaxReceivedFrameBytes();
-  }
-
   @Override
   public Network getNetwork() {
     return endpoint;

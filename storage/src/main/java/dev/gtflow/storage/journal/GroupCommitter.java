@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -122,6 +123,14 @@ final class GroupCommitter {
     return collecting.byteCount >= MAX_QUEUED_BYTES
         || collecting.callbacks.size() >= MAX_CALLBACK_COUNT
         || (collecting.byteCount >= guaranteedBytes && budget.getAvailableBytes() == 0);
+  }
+
+  int getLargestQueuedShardBytes() {
+    return Stream.concat(Stream.of(collecting), Stream.ofNullable(writing))
+        .flatMap(batch -> batch.shards.values().stream())
+        .mapToInt(Bytes::length)
+        .max()
+        .orElse(0);
   }
 
   /** Returns why shards cannot be written, until a periodic probe finds free space again. */

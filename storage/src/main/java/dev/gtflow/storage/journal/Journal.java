@@ -275,6 +275,10 @@ public final class Journal {
     return committer.isOverloaded();
   }
 
+  public int getLargestQueuedShardBytes() {
+    return committer.getLargestQueuedShardBytes();
+  }
+
   /** Returns whether new shards must wait for old ones to be moved into extents. */
   public boolean isIndexFull() {
     return index.getShardCount() >= settings.maxShardCount();

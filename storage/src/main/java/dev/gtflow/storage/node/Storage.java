@@ -126,6 +126,11 @@ public final class Storage {
     return shardServer.getDiskUsage();
   }
 
+  /** Returns the size of the largest shard that a journal has yet to write, or 0. */
+  public int getLargestQueuedShardBytes() {
+    return shardServer.getLargestQueuedShardBytes();
+  }
+
   /**
    * Returns whether a segment names an earlier incarnation of this server, or lacks its full
    * tolerance until this one is filled.

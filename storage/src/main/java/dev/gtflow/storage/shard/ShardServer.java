@@ -412,6 +412,10 @@ public final class ShardServer {
     }
   }
 
+  public int getLargestQueuedShardBytes() {
+    return journals.stream().mapToInt(Journal::getLargestQueuedShardBytes).max().orElse(0);
+  }
+
   private void collectGarbage() {
     for (Journal journal : journals) {
       journal.deleteSupersededShards(retention::findShardIndex);
