@@ -134,6 +134,8 @@ check_mutation cursor_keeps_finished_partitions ReadPositions \
   'if (!isImplied) {' 'if (true) {'
 check_mutation mixed_partition_has_two_readers KeySelection \
   'foreign.flip(0, hashes.length);' 'foreign.clear();'
+check_mutation partition_readers_share_a_key KeySelection \
+  'case HASHED -> attributes::getHash;' 'case HASHED -> index -> spreadOffset(range, chunk.firstOffset() + index);'
 check_mutation child_omits_bookmarks BookmarkPlugin \
   '.limit(1)' '.limit(0)'
 check_mutation sealed_range_with_records_is_deleted SealedTask \
