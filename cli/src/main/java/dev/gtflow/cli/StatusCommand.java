@@ -70,8 +70,18 @@ final class StatusCommand implements Callable<Integer> {
         status.tolerance().configured());
     status.warnings().forEach(warning -> output.println("Warning: " + warning));
     output.println();
+    boolean hasKafka = status.nodes().stream().anyMatch(node -> !node.kafkaAddress().isEmpty());
     TextTable table =
-        new TextTable("NODE", "MACHINE", "ROLE", "STATE", "PID", "HISTORY", "DISK FREE", "HTTP");
+        new TextTable(
+            "NODE",
+            "MACHINE",
+            "ROLE",
+            "STATE",
+            "PID",
+            "HISTORY",
+            "DISK FREE",
+            "HTTP",
+            hasKafka ? "KAFKA" : "");
     for (ClusterStatus.NodeSummary node : status.nodes()) {
       boolean hasDisk = node.disk().totalBytes() > 0;
       table.addRow(
@@ -82,7 +92,8 @@ final class StatusCommand implements Callable<Integer> {
           node.pid(),
           hasDisk ? DiskUsage.formatBytes(node.disk().historyBytes()) : "",
           hasDisk ? DiskUsage.formatBytes(node.disk().freeBytes()) : "",
-          node.httpUrl());
+          node.httpUrl(),
+          node.kafkaAddress());
     }
     table.printRows(output);
   }

@@ -30,7 +30,7 @@ final class TextTable {
   void printRows(PrintWriter output) {
     String format =
         Arrays.stream(widths)
-            .mapToObj(width -> "%-" + width + "s")
+            .mapToObj(width -> "%-" + Math.max(1, width) + "s")
             .collect(Collectors.joining("  "));
     rows.forEach(row -> output.println(format.formatted(row.toArray()).stripTrailing()));
   }

@@ -46,6 +46,7 @@ class KafkaRefusalTest {
   private static InstalledProduct product;
   private static KafkaClients clients;
   private static String httpUrl;
+  private static String kafkaAddress;
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws Exception {
@@ -59,17 +60,20 @@ class KafkaRefusalTest {
     ClientConfig config = ClientConfig.load(product.resolvePath("data/client.properties"));
     JsonNode node = new ObjectMapper().readTree(product.runCommand("status --json")).at("/nodes/0");
     httpUrl = node.get("httpUrl").asText();
+    kafkaAddress = node.get("kafkaAddress").asText();
     clients =
         new KafkaClients(
-            node.get("kafkaAddress").asText(),
-            config.token(),
-            config.tlsAuthority().orElseThrow(),
-            directory);
+            kafkaAddress, config.token(), config.tlsAuthority().orElseThrow(), directory);
   }
 
   @AfterAll
   static void stopCluster() throws Exception {
     product.runCommand("cluster stop --data-dir data");
+  }
+
+  @Test
+  void statusPrintsTheKafkaAddress() throws Exception {
+    assertThat(product.runCommand("status")).contains("KAFKA", kafkaAddress);
   }
 
   @Test

@@ -41,6 +41,13 @@ final class SourceInput {
     if (schema.equals(source.schema())) {
       return record -> record;
     }
+    if (source.keyRule().takesBinaryRecords()) {
+      throw new ConnectorException(
+          ("\"%s\" is a binary source, but the table has decoded records of %s, which only your"
+                  + " code can encode; replay them into a job that reads this source with"
+                  + " RecordFormat.ofJson")
+              .formatted(source.name(), schema.describeStructure()));
+    }
     if (source.keyRule().format().isPresent() && schema.kind() == Schema.Kind.RECORD) {
       return new LineWriter(schema, source.keyRule().format().get());
     }
