@@ -140,7 +140,6 @@ function createFailureAlert(status, failovers, movedTasks) {
   const moves = runningTasks.map((task) => `${task.task} of ${task.job} on ${task.node}`);
   const waitingCount = movedTasks.length - runningTasks.length;
   const sentences = [
-    movedTasks.length === 0 ? "No task that runs stages had to move." : "",
     moves.length > 0 ? `Running again: ${formatList(moves, 4)}.` : "",
     waitingCount > 0 ? `Not running yet: ${formatQuantity(waitingCount, "task")}.` : "",
     `Now ${describeTolerance(status)}, of ${status.tolerance.configured} by design.`,

@@ -69,10 +69,12 @@ function renderVerdict(job, verdict) {
     ({ producer, source, lagMillis, cause }) =>
       `Producer “${producer}” of ${source} is ${formatDuration(lagMillis)} behind: ${cause}.`,
   );
-  const consumers = job.consumers.map(
-    ({ sink, job: name, heldRecordCount }) =>
-      `Sink “${sink}” keeps ${heldRecordCount ?? "the"} records that job “${name}” has yet to read.`,
-  );
+  const consumers = job.consumers
+    .filter(({ heldRecordCount }) => heldRecordCount !== 0)
+    .map(
+      ({ sink, job: name, heldRecordCount }) =>
+        `Sink “${sink}” keeps ${heldRecordCount ?? "the"} records that job “${name}” has yet to read.`,
+    );
   const marks = (verdict.state === "waiting" ? job.eventTimeProgress : []).map(
     ({ stage, producer }) =>
       `The event time of ${stage} follows its slowest producer, “${producer}”.`,

@@ -196,6 +196,30 @@ class DashboardTest {
     waitForText("#majority", "Start or reconnect a, c, with their disks. A majority needs 1");
   }
 
+  /** A failover lists no task that a repartitioning has replaced since. */
+  @Test
+  void failoverOfReplacedTasksClaimsNothingAboutMoves() throws Exception {
+    status
+        .withArray("/failovers")
+        .addPOJO(
+            new FailoverSummary(status.get("timeMillis").asLong(), "a", "timeout", 10, List.of()));
+    openPage(startServer());
+
+    waitForText("#recent-failure", "Failover of a");
+    assertThat(readText("#recent-failure")).doesNotContain("No task");
+  }
+
+  @Test
+  void bannerNamesOnlyConsumersThatHoldRecords() throws Exception {
+    ArrayNode consumers = status.withArray("/jobs/0/consumers");
+    consumers.addObject().put("sink", "out").put("job", "current").put("heldRecordCount", 0);
+    consumers.addObject().put("sink", "out").put("job", "lagging").put("heldRecordCount", 7);
+    openPage(startServer());
+
+    waitForText("#verdict", "keeps 7 records");
+    assertThat(readText("#verdict")).doesNotContain("keeps 0 records");
+  }
+
   private static boolean hasFocus(String text) {
     return text.equals(browser.switchTo().activeElement().getDomProperty("textContent"));
   }
