@@ -34,3 +34,13 @@ Seeds are for `simulation/simulate SEED` on commit c40b76b4, where 698 of 700 se
 |---|---|
 | A missing `cluster.crt` is reported as a file without valid certificates; `cluster stop` can return about 3 s before its processes have left | An independent trial of scoped tokens |
 | No test fails if a failover ignores the relays that its own commit chooses | Its author's mutation |
+
+## Since chained jobs, groups and the Kafka port
+
+| Finding | Evidence |
+|---|---|
+| One of 20 clients that cannot reach a healthy server for 4 s makes the controller empty that server | 3 of 9 runs of the large workload on real machines with lossy tunnels |
+| The random simulation does not reach a chained source's key selector, and misses a flush that omits the upstream job | 300 seeds from 9400000 on a19f5f0b passed without the first. The mutations `chained_key_selector_is_ignored` and `chained_flush_omits_upstream` survived 45 seeds each |
+| The mutation `kafka_continues_unknown_stream_anywhere` is not detected | 21 seeds |
+| 100 Kafka producers at the peak load were 17 to 41 s behind after a cold start | Three runs, cut off before their check |
+| `OverloadTest.joinsEventsThatWaitedForWithheldPlans` had a false failover without fusion | One run at a load average of 75 on 32 cores; the output was exact |
