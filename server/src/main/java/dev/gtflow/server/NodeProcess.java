@@ -294,7 +294,12 @@ public final class NodeProcess {
 
   private void removeNode() {
     try {
-      callOnMainLoop(() -> node.getControl().getNodeCatalog().removeNode(config.nodeId()))
+      // A node that is removed at once never learns the outcome of its own request.
+      callOnMainLoop(
+              () ->
+                  CompletableFuture.anyOf(
+                      node.getControl().whenRemoved(),
+                      node.getControl().getNodeCatalog().removeNode(config.nodeId())))
           .orTimeout(REMOVAL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
           .join();
     } catch (CompletionException e) {

@@ -48,7 +48,7 @@ final class KubernetesControlPlane implements AutoCloseable {
     String options = " --kubeconfig=kubeconfig --secure-port=0 --leader-elect=false";
     startProgram("kube-scheduler" + options);
     startProgram(
-        "kube-controller-manager --controllers=statefulset,disruption,persistentvolume-binder"
+        "kube-controller-manager --controllers=statefulset,disruption,persistentvolume-binder,pvc-protection"
             + options);
   }
 

@@ -13,6 +13,7 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -92,6 +93,8 @@ class KubernetesTest {
     evictServer();
     scaleWorkers();
     upgradeImage();
+    changeServers();
+    restartServers();
 
     input.close();
     input = Writer.nullWriter();
@@ -163,7 +166,7 @@ class KubernetesTest {
     waitForPods(3);
     assertThat(kubelet.readLog("g-worker-2"))
         .contains("has moved its tasks away and stops")
-        .doesNotContain("Exception in thread");
+        .doesNotContain("Exception in thread", "may remain a node");
     assertThat(listNodeIds()).isEqualTo(SERVERS);
 
     // The identifier of a removed worker can be used again. No HPA controller runs here.
@@ -181,6 +184,50 @@ class KubernetesTest {
     waitForPods(0);
     upgradeChart("stopped=false");
     waitForPods(4);
+  }
+
+  private void changeServers() throws Exception {
+    upgradeChart("servers.replicas=4");
+    waitForPods(5);
+    assertThat(listNodeIds()).contains("g-server-3");
+    waitForRepair();
+    runClient("cluster remove g-server-3");
+    upgradeChart("servers.replicas=3,allowServerRemoval=true");
+    waitForPods(4);
+    assertThat(listNodeIds()).doesNotContain("g-server-3");
+    waitForRepair();
+
+    cluster.runCommand("kubectl delete pvc/data-g-server-1 pod/g-server-1 --wait=false");
+    waitForPods(4);
+    waitForRepair();
+  }
+
+  /** A changed value restarts the servers one at a time, with a pause between them. */
+  private void restartServers() throws Exception {
+    upgradeChart("drainTimeoutSeconds=20");
+    List<Instant> creationTimes = new ArrayList<>();
+    for (String server : List.of("g-server-2", "g-server-1", "g-server-0")) {
+      waitUntil(
+          () -> {
+            kubelet.synchronizePods();
+            return cluster
+                .tryCommand("kubectl get --output json pod " + server, "")
+                .output()
+                .contains("drain.timeout.ms=20000");
+          });
+      creationTimes.add(
+          Instant.parse(
+              cluster.getResource("pod " + server).at("/metadata/creationTimestamp").asText()));
+    }
+    waitForPods(4);
+    for (int index = 1; index < creationTimes.size(); index++) {
+      assertThat(Duration.between(creationTimes.get(index - 1), creationTimes.get(index)))
+          .isGreaterThanOrEqualTo(Duration.ofSeconds(30));
+    }
+  }
+
+  private void waitForRepair() throws Exception {
+    waitUntil(() -> fetchStatus().required("warnings").isEmpty());
   }
 
   private Result tryEviction(String podName) throws Exception {

@@ -8,11 +8,14 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Runs pods as plain processes, in place of the kubelets and the cluster's DNS. Each pod gets a new
@@ -25,6 +28,7 @@ final class ProcessKubelet implements AutoCloseable {
   private final Path entryPoint;
   private final Map<String, Process> processesByUid = new HashMap<>();
   private final Map<String, String> addressesByUid = new HashMap<>();
+  private final Set<String> readyUids = new HashSet<>();
 
   ProcessKubelet(KubernetesControlPlane cluster, Path directory, Path entryPoint)
       throws IOException {
@@ -114,12 +118,14 @@ final class ProcessKubelet implements AutoCloseable {
       throw new AssertionError("pod " + name + " has exited:\n" + readLog(name));
     }
     boolean isReady = probeReadiness(pod.at("/spec/containers/0"), getAddress(pod));
-    cluster.runCommand(
-        """
+    if (isReady ? readyUids.add(getUid(pod)) : readyUids.remove(getUid(pod))) {
+      cluster.runCommand(
+          """
         kubectl patch pod %s --subresource status --patch
-        {"status":{"phase":"Running","conditions":[{"type":"Ready","status":"%s"}]}}
+        {"status":{"phase":"Running","conditions":[{"type":"Ready","status":"%s","lastTransitionTime":"%s"}]}}
         """
-            .formatted(name, isReady ? "True" : "False"));
+              .formatted(name, isReady ? "True" : "False", Instant.now()));
+    }
     return isReady;
   }
 
@@ -177,9 +183,11 @@ final class ProcessKubelet implements AutoCloseable {
       if (!volume.path("name").equals(name)) {
         continue;
       }
-      String claimName =
-          volume.at("/persistentVolumeClaim/claimName").asText(getUid(pod) + name.asText());
-      Path path = Files.createDirectories(directory.resolve(claimName));
+      JsonNode claimName = volume.at("/persistentVolumeClaim/claimName");
+      String ownerUid =
+          getUid(
+              claimName.isMissingNode() ? pod : cluster.getResource("pvc " + claimName.asText()));
+      Path path = Files.createDirectories(directory.resolve(ownerUid).resolve(name.asText()));
       if (volume.has("secret")) {
         JsonNode secret = cluster.getResource("secret " + volume.at("/secret/secretName").asText());
         for (Map.Entry<String, JsonNode> file : secret.path("data").properties()) {
@@ -209,7 +217,7 @@ final class ProcessKubelet implements AutoCloseable {
         .orElse(text);
   }
 
-  private static String getUid(JsonNode pod) {
-    return pod.at("/metadata/uid").asText();
+  private static String getUid(JsonNode resource) {
+    return resource.at("/metadata/uid").asText();
   }
 }
