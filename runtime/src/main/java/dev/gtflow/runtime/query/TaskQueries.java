@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.query;
 
 import dev.gtflow.api.internal.graph.JobGraph;
+import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.runtime.node.TaskErrors;
@@ -75,7 +76,11 @@ public final class TaskQueries {
     try {
       current = getExecutor(target.get());
     } catch (RequestException e) {
-      failQueries(e);
+      // A reconfiguration replaces this epoch, so the client must retry instead of failing.
+      failQueries(
+          spec.job().state() == JobState.IMPORTING
+              ? TaskErrors.createUnavailableError(spec.id(), "is being reconfigured")
+              : e);
       return;
     }
     for (PendingQuery query = inbox.poll(); query != null; query = inbox.poll()) {

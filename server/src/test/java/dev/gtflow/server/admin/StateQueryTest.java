@@ -7,6 +7,7 @@ import dev.gtflow.api.Guarantee;
 import dev.gtflow.api.JobParameters;
 import dev.gtflow.api.Key;
 import dev.gtflow.api.Pipeline;
+import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.operator.KeyedContext;
@@ -17,6 +18,7 @@ import dev.gtflow.client.KeyState;
 import dev.gtflow.client.admin.StateDirectory;
 import dev.gtflow.client.admin.StateRoute;
 import dev.gtflow.protocol.admin.ChangeJob;
+import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
@@ -42,6 +44,14 @@ class StateQueryTest {
 
   private enum Field {
     COUNT
+  }
+
+  private interface Before {
+    record Note(long number) {}
+  }
+
+  private interface After {
+    record Note(long number, Optional<String> text) {}
   }
 
   private int processedCount;
@@ -184,23 +194,48 @@ class StateQueryTest {
     assertThat(await(() -> reader.readState("a")).isEmpty()).isTrue();
   }
 
+  @Test
+  void queriesWaitWhileNewTasksImportTheState() {
+    sendAndFlush("a,1");
+    AsyncStateReader lastReader = createReader("last");
+    CompletableFuture<Void> change = cluster.upgradeJob(Map.of("isMigrated", "true"));
+    assertThat(
+            cluster.simulator.runUntil(
+                () -> cluster.getJobState() == JobState.IMPORTING, AdminCluster.TIMEOUT))
+        .isTrue();
+    // Slow disks prolong the import beyond the reader's first retry.
+    Stream.of("a", "b", "c")
+        .forEach(id -> cluster.getProcess(id).getDisk().hangFor(Duration.ofMillis(600)));
+
+    while (!change.isDone()) {
+      assertThat(await(() -> lastReader.readState("a")).toJson()).contains("\"last\":\"a,1\"");
+    }
+
+    cluster.awaitResult(change);
+  }
+
   /** A line "KEY,N" adds N entries to each collection, and "KEY,0" deletes the key. */
   private void defineJob(Pipeline pipeline, JobParameters parameters) {
     var type = Guarantee.orderedBy(KEY).exactlyOnce();
+    Codec<?> noteCodec =
+        parameters.getBoolean("isMigrated", false)
+            ? Codecs.ofRecord(After.Note.class)
+            : Codecs.ofRecord(Before.Note.class);
     pipeline
         .readLines("lines", KEY, ',', 0)
         .keyBy(KEY, line -> line.toString().split(",", -1)[0])
-        .process(STAGE, type, this::createOperator, OUTPUT)
+        .process(STAGE, type, context -> createOperator(context, noteCodec), OUTPUT)
         .get(OUTPUT)
         .writeTo("out", type);
   }
 
-  private OneInputOperator<Text> createOperator(KeyedContext<String> context) {
+  private OneInputOperator<Text> createOperator(KeyedContext<String> context, Codec<?> noteCodec) {
     var row = context.getRowState("row", Field.class);
     var last = context.getValueState("last", Codecs.STRING);
     var list = context.getListState("list", Codecs.LONG);
     var map = context.getMapState("map", Codecs.LONG, Codecs.LONG);
     var ordered = context.getOrderedMapState("ordered", Codecs.LONG, Codecs.LONG);
+    context.getValueState("note", noteCodec);
     var timer = context.getTimer("due", timeMillis -> {});
     return line -> {
       processedCount++;
