@@ -157,8 +157,6 @@ check_mutation policy_changes_fixed_stages AutoPartitioner \
   ': plan.listAutomaticChains()' ': plan.chains()'
 
 options=(--jobs CHANNEL_TYPES --faults 'KILL,PAUSE,PARTITION,ISOLATION,SLOW_DISK,POWER_LOSS_EVERYWHERE')
-check_mutation query_returns_uncommitted_state DurableReader \
-  'if (canUndo && oldest == null) {' 'if (true) {'
 check_mutation query_skips_confirmation QueryGate \
   'if (checkpointLog.isEmpty()) {' 'if (true) {'
 check_mutation query_uses_old_version DurableReader \
@@ -407,5 +405,12 @@ run_seeds() {
 }
 check_mutation earlier_entry_confirms_ownership ConfirmationDeferrer \
   'entryIndex < durableIndex' 'entryIndex <= durableIndex'
+
+# Few seeds lose a checkpoint that was in flight during a query.
+run_seeds() {
+  mvn -B -q -Dquick -pl simulation -am test -Dtest=QueryRollbackTest -Dsurefire.failIfNoSpecifiedTests=false
+}
+check_mutation query_returns_uncommitted_state DurableReader \
+  'if (canUndo && oldest == null) {' 'if (true) {'
 
 exit $((undetected_count > 0))

@@ -36,6 +36,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The state tools on a stage that stores one fixed value under one fixed key. */
 class StateToolsTest {
+  record Account(String region, int number) {}
+
   record Rates(BigDecimal rate, BigDecimal fee, double offset, float ratio) {}
 
   private static final Rates RATES =
@@ -138,6 +140,16 @@ class StateToolsTest {
     sendLine(cluster);
     sendLine(cluster);
     assertThat(cluster.readSink("out", Rates.class)).containsExactly(RATES);
+  }
+
+  @Test
+  void queriesACompositeKeyAndNamesAMalformedOne() {
+    AdminCluster cluster = deployJob(Codecs.ofRecord(Account.class), new Account("north", 7));
+
+    assertThat(getState(cluster, "{\"region\":\"north\",\"number\":7}")).contains("\"rate\"");
+    assertThat(getState(cluster, "{\"region\":\"north\",\"number\":8}")).doesNotContain("\"rate\"");
+    assertThatThrownBy(() -> getState(cluster, "{\"region\":"))
+        .hasMessageContaining("key \"{\"region\":\": ");
   }
 
   @Test
