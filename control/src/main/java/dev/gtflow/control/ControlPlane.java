@@ -290,11 +290,6 @@ public final class ControlPlane {
     return Optional.ofNullable(raft).map(RaftGroup::getStatus);
   }
 
-  /** See {@link LoadReporter#getCpuPercent}. */
-  public int getCpuPercent() {
-    return loadReporter.getCpuPercent();
-  }
-
   /** Returns the millicores of {@code node}, lowered if its cores were measured to be slow. */
   public int getCapacityMillicores(NodeInfo node) {
     return replica.getMetadata().getHealthTable().getCapacity(node).computeEffectiveMillicores();

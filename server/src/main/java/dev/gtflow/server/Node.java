@@ -196,7 +196,6 @@ public final class Node {
                     findProblem(),
                     storage.getDiskUsage(),
                     control.listNodesUnreachableFromClients(),
-                    control.getCpuPercent(),
                     logs.listPinnedJobIds(),
                     getPartitionings(),
                     groupLags.collectSummaries()));

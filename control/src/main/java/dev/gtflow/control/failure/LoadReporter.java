@@ -78,11 +78,6 @@ public final class LoadReporter {
     taskSampler = sampler;
   }
 
-  /** Returns the CPU utilization in the last report, or 0 before the node has had a task. */
-  public int getCpuPercent() {
-    return report.cpuPercent();
-  }
-
   /** Starts to sample, at random intervals so that periodic pauses cannot avoid the timer. */
   public void scheduleSample() {
     boolean hasJustPaused =

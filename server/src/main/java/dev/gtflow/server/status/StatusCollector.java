@@ -68,7 +68,6 @@ public final class StatusCollector {
       Optional<String> problem,
       DiskUsage disk,
       List<String> unreachableNodeIds,
-      int cpuPercent,
       List<Long> backupJobIds,
       Map<Long, Partitioning> partitionings,
       Map<Long, List<GroupSummary>> readerGroups) {}
