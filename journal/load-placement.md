@@ -38,9 +38,21 @@ One idle 32-core AMD EPYC, with each cluster on its own cores. All output was ex
 | `bench/elastic limit --rate 6500000 --gateways 12`, from three cores to one. The servers ran with `-XX:TieredStopAtLevel=1`, so that the generator could saturate them | 9 s after the limit, the shares were 44%, 46% and 10%. After 30 s the servers used 6.4 of 7 cores. Splits continued to 26 ranges, which is the first wrong guess above. The host delayed this run, so its throughput means little |
 | `gtflow bench --rate 4000000 --gateways 6 --swing-factor 4 --hot-trucks 0.0001 --hot-events 0.3 --hot-period-ms 30000`, 80 s on 10 cores | Automatic: p99 of acknowledgments 1,356 ms on 1.95 cores. Three partitions: 884 ms on 1.62. Six: 551 ms on 1.71 |
 
+Further runs, with exact output, on four cores of a busy machine:
+
+| Case | Result |
+|---|---|
+| 925 splits and merges in 335 s at 200,000 events/s, with a retention of 10 s | The nodes' resident memory grew from 1,376 to at most 1,494 MiB, with about 231 open files throughout. The median latency of a change's keys was 266 ms in the first 100, and 253 ms in the last |
+| Servers with two, one and one cores, and interpreted job code, at a third of their capacity | Two splits within 18 s gave 48%, 22% and 30% of the events, and nothing changed in the remaining 22 s |
+| The same cores with slow compiled code, saturated for about 3 minutes; the generator shared the first server's | One split after 14 s, and then no change for 5 minutes. Two more followed when two servers were saturated again and the first was not |
+
+**Not measured:** the limited server and the hot set after the fix of the first wrong guess, five minutes without a move on an idle machine, and the doubling at the large target's routine size.
+`LoadBalancingTest` has the five minutes, with modeled loads.
+
 ## What remains, in order
 
-1. The first split of a process runs cold code, which is the highest latency of every case.
-2. Nodes of one machine each count all of its cores.
-3. Only a node's heaviest task is offered for a split. If that belongs to a fixed stage, another one could be cut.
-4. A new leader forgets which tasks have just moved, and the waits for merges.
+1. The measurements above. The hot set misses its p99 of 1 s. Its worst latency, 2.7 s, came 6 to 10 s after the rate rose, which suggests a split at the peak; that run did not record the changes.
+2. The first split of a process runs cold code, and can delay other keys by over 0.5 s.
+3. Nodes of one machine each count all of its cores.
+4. Only a node's heaviest task is offered for a split. If that belongs to a fixed stage, another one could be cut.
+5. A new leader forgets which tasks have just moved, and the waits for merges.
