@@ -96,8 +96,48 @@ With `plainState=true`, 50 million events took **13 µs each** on the shared cor
 - A flush on another thread: it takes 3 to 6% of the CPU time, and needs a copy of the heads. Copying similar entries without comparing them was cheaper.
 - Filters in the base: 62 MB for a routine server's plain maps, above the whole index cache.
 
+## With overlapped reads
+
+[Reads now overlap](overlapped-reads.md), and automatic partitions are the default. The sections above describe the state before; the following causes then showed in turn. All are single runs.
+
+| Cause, and how it showed | Change | Before | After |
+|---|---|---|---|
+| Two tasks in one heap, as after a failover, had full collections every 3 s, and young ones that mostly scanned cards | The parallel collector, for heaps of 512 to 1,280 MiB on three or more cores | Pauses 25% of the time; 800,000 events/s | 9%; the offered 1 million. That run also had the next row |
+| The leak detector's bit sets; a varint for each hash | A small first measurement; no varint | 12% of all allocation | Not timed by itself |
+| A split cuts at a sampled key, which is then on its child's first hash. **The next split copied all state** | Only that hash's keys are copied, also by migrations | A pause of 10.6 s at 330 MB; 40 s without acknowledgments in the routine case | 0.2 to 0.4 s |
+| Recompilation or a failover makes tasks busy. Their children start cold, and were split again | A split waits a second for each 12 MiB, and needs spare cores | 13 to over 30 ranges; 300,000 events/s at worst | 4 to 8 ranges |
+| A split of 4 GB under a backlog filled the disk to 22.7 GB with its copy, and the rate fell to a third | State gets two ranges for each server from 512 MiB on | A kill stalled the routine case for 11 s, and growing, with three ranges and the serial collector | 1.9 s, with all rows |
+| Late commits emptied a server with large state | They must last up to 15 s longer | | Not measured |
+
+**The slowdown at the end of the fill** is recompilation. The first duplicates and expiries take branches that the compiled code lacks, and the optimizing compiler's share of a core rises from 3% to 54% for 30 s while tasks run slower code.
+It lasts under 10 s on an idle machine, and a minute or more on slow cores at a billion events. The one run with nine partitions that acknowledged nothing did not recur with fixed partitions, so its cause remains unknown.
+
+| % of the CPU time, without the compilers | Routine, a server of three machines, with TLS | Two tasks in one heap, no replication | 500 million events in one heap, behind |
+|---|---|---|---|
+| Tasks: the job, with its cache misses | 38 | 49 | 38 |
+| Tasks: checkpoints and flushes | 9 | 13 | 14 |
+| Main and I/O loops | 26 | 6 | 5 |
+| Page reads | 3 | 11 | 14 |
+| Collector | 7 | 13 | 19 |
+| Merges, journals and extents | 8 | 6 | 8 |
+
+A task keeps up when it computes for 40 to 80% of the time, so what limits a recovery is CPU time, and no longer the disk's latency. Only 3 to 7% of the reads at 500 million events were of indexes.
+
+### Three machines again
+
+The question: do the routine and the billion case hold on real disks and sockets, within 1 GiB? Ballast kept each server's resident size and page cache at 1,034 MiB or less. [Performance](../docs/performance.md#large-state) has the results.
+
+- The hosts withheld up to 2.6 of a server's four cores for tens of seconds. That coincides with several long stalls, but not with the 21 s after a server was added, nor with the restart's 42 s, which were not profiled.
+- With BBR, the network lost 4% of the load's packets. One of 20 clients that was silent for 4 s then emptied a healthy server, in three runs and up to three times in one. With CUBIC the runs were far steadier, but they also had the early splits.
+- At a billion events, the servers used 5.9 cores and read 110 to 140 MB/s each. Two servers cannot hold that rate: they reached 500,000 to 900,000 events/s, and less once the third was being rebuilt.
+- Limiting each task's queued input to 3 MB lowered the collector's pauses after a loss from 12 to 8%, and did not shorten the stall. It was not kept.
+- Ballast that only grows once left a machine without memory for its programs' pages. Let it shrink.
+
 ## What remains, in order
 
-1. Overlap a server's reads by default: more partitions on servers with several cores, or a split of a task that mostly waits for reads.
-2. Count a task's read time when the controller judges a slow node.
-3. Run the routine case for ten minutes, with the outage of gateways, with doubled partitions and with a tenth of the state; then the `cluster` preset.
+1. CPU time for each event: 2.2 µs on one machine, and 4 µs at a billion events on three. A key's entries are three objects and a block, whose cache misses take 10% and whose cards most of the collector's time. One buffer for each column would avoid both.
+2. Moves of large tasks: the balancer weighs no cost of a cold cache, and moved 2 GB tasks back and forth. Profile the stall after a server is added. A successor could load the heads of the busy keys first.
+3. One silent client should not empty a server that its other clients reach.
+4. Other gateways wait behind a reconnected one's backlog (p99 14.5 s).
+5. The benchmark's eviction does not keep the page cache within the limit during a repair or restart. Run the routine case for ten minutes on an idle machine, and then the `cluster` preset.
+6. Deferral in jobs with event time, in callbacks, and for later fused stages.
