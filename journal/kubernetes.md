@@ -20,11 +20,13 @@ The rejected options were not built.
 
 ## What the tests found
 
-`KubernetesTest` runs etcd, the API server, the scheduler, and the controllers for StatefulSets, disruption budgets and claims, of version 1.34.3, with Helm 4.2. A test class replaces the kubelets and DNS. It takes minutes, so it is among the slow tests.
+`KubernetesTest` runs etcd, the API server, the scheduler, and the controllers for StatefulSets, disruption budgets and claims, of version 1.34.3, with Helm 4.2. A test class replaces the kubelets and DNS. It took 263 s on 3 cores, so it is among the slow tests.
 
-- Its first version passed although every worker waited 5 s for its removal and logged a timeout. The removal had taken 40 ms, but the worker waited for the outcome of its request, which never arrived. It now waits for the removal itself, and the test checks the log.
+- Its first version passed although every worker waited 5 s for its removal and logged a timeout. The removal had taken 40 ms, but the worker waited for the outcome of its request, which is deleted with its record. It now waits for the removal itself, and the test checks the log.
 - A rolling restart stalled after one server. That was the test's fault: `minReadySeconds` needs the time of the Ready condition.
 - The certificate named only the servers, so HTTPS through the Service could not be verified. That led to `cluster init --host-name`.
+
+Two mutations of the chart fail the test: without `remove.on.stop` the scaled-down workers remain in `status`, and with `OrderedReady` the servers never become ready.
 
 ## The image and container limits
 
