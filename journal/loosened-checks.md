@@ -40,3 +40,8 @@ It now only reads bookmarks while the producers are stopped. The limit is unchan
 - **A receiver that has not learned of a new epoch accepts the old owner's committed messages.** That is true, and no message can tell a receiver of an epoch
   sooner than it arrives. No record differs, since the new owner has the same ones under the same numbers. The two answers that could be stale, a sink's end and
   a producer's position, have tests: `supersededOwnerDoesNotConfirmItsEnd` and `aRestartedProducerOpensAfterItsProbeReachedASupersededOwner`.
+
+## The socket balancer's thresholds
+
+`5954610c` lowered the busy threshold from 0.7 to 0.5 of a core, and with it the share at which `SocketLoopTest` expects no move, from 0.65 to 0.4. That hid no bug, but the test then accepted any threshold from 0.41 to 0.9,
+and took its other limits from the class under test. It now has its own constants, and checks 0.49 against 0.51 of a core, 0.31 against 0.29 for the return, and one byte below the least traffic.
