@@ -21,7 +21,8 @@ class JvmOptionsTest {
     for (String pattern : patterns) {
       String[] names = pattern.replace("*", "").split("::", -1);
       if (names[1].isEmpty()) {
-        assertThat(getClass().getResource("/" + names[0].replace('.', '/')))
+        String suffix = names[0].endsWith(".") ? "" : ".class";
+        assertThat(getClass().getResource("/" + names[0].replace('.', '/') + suffix))
             .as(pattern)
             .isNotNull();
       } else {
