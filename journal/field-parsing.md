@@ -78,3 +78,5 @@ and walking the length prefixes 9%. ARM was not measured.
 
 A property test compares both paths with regular expressions and `BigDecimal` on random formats, half of the lines mutated. It
 was also run with 6,000 formats on JDK 17 and 25, long enough for the loops to be compiled.
+
+[record-path.md](record-path.md) continues this entry with the common suffixes of fields.
