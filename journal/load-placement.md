@@ -43,6 +43,7 @@ Further runs, with exact output, on four cores of a busy machine:
 | Case | Result |
 |---|---|
 | 925 splits and merges in 335 s at 200,000 events/s, with a retention of 10 s | The nodes' resident memory grew from 1,376 to at most 1,494 MiB, with about 231 open files throughout. The median latency of a change's keys was 266 ms in the first 100, and 253 ms in the last |
+| `job repartition` from 3 to 6 partitions with a tenth of the routine state (30 million remembered events, 300,000 events/s) | The command took 4.1 s with the start of its JVM. Latency reached 1.0 s |
 | Servers with two, one and one cores, and interpreted job code, at a third of their capacity | Two splits within 18 s gave 48%, 22% and 30% of the events, and nothing changed in the remaining 22 s |
 | The same cores with slow compiled code, saturated for about 3 minutes; the generator shared the first server's | One split after 14 s, and then no change for 5 minutes. Two more followed when two servers were saturated again and the first was not |
 
