@@ -105,7 +105,7 @@ With `plainState=true`, 50 million events took **13 µs each** on the shared cor
 | Two tasks in one heap, as after a failover, had full collections every 3 s, and young ones that mostly scanned cards | The parallel collector, for heaps of 512 to 1,280 MiB on three or more cores | Pauses 25% of the time; 800,000 events/s | 9%; the offered 1 million. That run also had the next row |
 | The leak detector's bit sets; a varint for each hash | A small first measurement; no varint | 12% of all allocation | Not timed by itself |
 | A split cuts at a sampled key, which is then on its child's first hash. **The next split copied all state** | Only that hash's keys are copied, also by migrations | A pause of 10.6 s at 330 MB; 40 s without acknowledgments in the routine case | 0.2 to 0.4 s |
-| Recompilation or a failover makes tasks busy. Their children start cold, and were split again | A split waits a second for each 12 MiB, and needs spare cores | 13 to over 30 ranges; 300,000 events/s at worst | 4 to 8 ranges |
+| Recompilation or a failover makes tasks busy. Their children start cold, and were split again | A split waits a second for each 12 MiB, and needs spare cores | 13 to over 30 ranges; 300,000 events/s at worst | 4 to 10 ranges |
 | A split of 4 GB under a backlog filled the disk to 22.7 GB with its copy, and the rate fell to a third | State gets two ranges for each server from 512 MiB on | A kill stalled the routine case for 11 s, and growing, with three ranges and the serial collector | 1.9 s, with all rows |
 | Late commits emptied a server with large state | They must last up to 15 s longer | | Not measured |
 
@@ -131,12 +131,13 @@ The question: do the routine and the billion case hold on real disks and sockets
 - With BBR, the network lost 4% of the load's packets. One of 20 clients that was silent for 4 s then emptied a healthy server, in three runs and up to three times in one. With CUBIC the runs were far steadier, but they also had the early splits.
 - At a billion events, the servers used 5.9 cores and read 110 to 140 MB/s each. Two servers cannot hold that rate: they reached 500,000 to 900,000 events/s, and less once the third was being rebuilt.
 - Limiting each task's queued input to 3 MB lowered the collector's pauses after a loss from 12 to 8%, and did not shorten the stall. It was not kept.
+- Six servers with two load processes rehearsed the `cluster` preset at 150 million events and 280,000 events/s: exact, with a p99 of 0.46 s, and at most 1 s across a lost and an added server.
 - Ballast that only grows once left a machine without memory for its programs' pages. Let it shrink.
 
 ## What remains, in order
 
 1. CPU time for each event: 2.2 µs on one machine, and 4 µs at a billion events on three. A key's entries are three objects and a block, whose cache misses take 10% and whose cards most of the collector's time. One buffer for each column would avoid both.
-2. Moves of large tasks: the balancer weighs no cost of a cold cache, and moved 2 GB tasks back and forth. Profile the stall after a server is added. A successor could load the heads of the busy keys first.
+2. Moves of large tasks: the balancer weighs no cost of a cold cache, and moved tasks of 1 GB back and forth. Profile the stall after a server is added. A successor could load the heads of the busy keys first.
 3. One silent client should not empty a server that its other clients reach.
 4. Other gateways wait behind a reconnected one's backlog (p99 14.5 s).
 5. The benchmark's eviction does not keep the page cache within the limit during a repair or restart. Run the routine case for ten minutes on an idle machine, and then the `cluster` preset.
