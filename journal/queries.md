@@ -31,10 +31,35 @@ Such a key is first *deferred*, and its client asks again in a request of its ow
 
 The benchmark's first check required `LAST_SEQ` to rise, and failed because the generator rewinds counters. It now orders answers by segment number and event count.
 
+## Measurements
+
+    gtflow bench --warmup 18 --duration 8 --query-rate 50000
+
+Revision `98c277eb` on a 32-core AMD EPYC: three servers and the load on 12 cores, beside two other benchmarks. Queries are open-loop, of uniformly chosen trucks in stage `window`, at the peak load.
+The warm-up is short, so the JIT compiler's work is probably included. Without queries the cluster used 1.26 to 1.51 cores, and the p99 of acknowledgments was 320 to 344 ms.
+
+| Queries | Runs | p50; p99 | Cluster's cores | p99 of acknowledgments |
+|---|---|---|---|---|
+| Java, 50,000 single keys/s | 3 | 3.3 ms; **23, 28, 28 ms** | 1.9 to 2.1 | 307 to 328 ms |
+| Java, 50,000/s in batches of 100 | 1 | 4.6 ms; 54 ms | 2.2 | 328 ms |
+| Java, 150,000/s from one process, which used 3 cores | 1 | Overloaded: 96,500/s at 3.2 s; the rest waited or was refused | 2.7 | 578 ms |
+| HTTP, 50,000/s in batches of 100 | 1 | 5.9 ms; 319 ms | 4.0 | 324 ms |
+| HTTP, 10,000 and 25,000 single keys/s | 1 each | **Not held**: no query of the measured interval was answered before the end | 5.1; 5.0 | 1,277 ms; 418 ms |
+| Java, 5,000/s of stage `join`, with 200 s of remembered events for each of 6,000 trucks, at 500,000 events/s | 1 | 3.7 ms; 239 ms | 2.3 | 325 ms |
+
+The rate is met with the Java client, and the p99 of 10 ms is **missed**. No profile shows where the tail comes from. The HTTP runs use the JDK's client, which took up to 4 cores, so they do not isolate the servers' limit.
+
+State on disk has **no valid figure**. Two runs with 2 million trucks and heaps of 256 MiB did not end within their 40 s. With a million trucks on three busy cores, where the job itself was 22 s behind, 2,000 keys/s had a p50 of 94 ms and a p99 of 799 ms.
+
+A job that nobody queries made 0.99, 1.17 and 1.19 million events for each CPU second, and 1.00, 1.15 and 1.19 million with the hooks removed, in alternating runs. That resolves no small difference.
+
+The random simulation detects five mutations within 18 seeds. It missed an answer from the uncommitted version in two sets of 30 seeds, so `QueryRollbackTest` checks that one.
+
 ## What remains, in order
 
-1. Earlier versions of ordered maps and large collections, from their lists of changes, and a cursor for those above 1 MiB.
-2. A task answers nothing while it writes a section or a flush, or runs one slow record.
-3. From 64 nodes on, a busy log confirms ownership by its next entry, up to a tick later. That was not measured; it needs a lease for which successors wait.
-4. A collection that needs over 8 rounds of page reads blocks its task for the rest. The records of an unfinished external sort are moved into declared state, which is a change.
-5. A stopped job cannot be queried. The Java client returns JSON, not the job's classes.
+1. Profile single keys over HTTP, which slow the job, and the tail of the Java client after a full warm-up. Then time state on disk, the command, and a kill under load.
+2. Earlier versions of ordered maps and large collections, from their lists of changes, and a cursor for those above 1 MiB.
+3. A task answers nothing while it writes a section or a flush, or runs one slow record.
+4. From 64 nodes on, a busy log confirms ownership by its next entry, up to a tick later. That was not measured; it needs a lease for which successors wait.
+5. A collection that needs over 8 rounds of page reads blocks its task for the rest. The records of an unfinished external sort are moved into declared state, which is a change.
+6. A stopped job cannot be queried. The Java client returns JSON, not the job's classes.
