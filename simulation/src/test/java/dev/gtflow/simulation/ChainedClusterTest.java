@@ -53,6 +53,7 @@ import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
+import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -395,7 +396,32 @@ class ChainedClusterTest {
   }
 
   /** Counts each key's records, from producers or from the job that a parameter names. */
+  @Test
+  @KnownIssue(
+      title = "A consumer is suspended by records from when its sink had another key",
+      failurePattern = "does not belong to partition")
+  void readsRecordsFromWhenTheSinkHadAnotherKey() {
+    await(admin.deployJob(UP, JAR, createOptions(Map.of("hasOtherKey", "true"), 2, Map.of())));
+    sendLines();
+    await(upgrade(UP, Map.of("hasOtherKey", "false")));
+
+    await(admin.deployJob(DOWN, JAR, createOptions(CONSUMER, 3, Map.of())));
+    await(admin.flushJob(DOWN, TIMEOUT));
+
+    RangeTestJob.assertCounts(read(DOWN).records(), 1, 1);
+  }
+
   private void defineJob(Pipeline pipeline, JobParameters parameters) {
+    if (parameters.getBoolean("hasOtherKey", false)) {
+      Key<String> otherKey = Key.ofString("other");
+      pipeline
+          .readLines("in", KEY, ',', 0)
+          .map("text", Codecs.STRING, Text::toString)
+          .keyBy(otherKey, record -> "other-" + record)
+          .commitArrivalOrder("arrive")
+          .writeTo(SINK, Guarantee.orderedBy(otherKey).exactlyOnce());
+      return;
+    }
     String upstreamName = parameters.getString("reads", "");
     boolean expires = parameters.getBoolean("expires", false);
     Function<String, String> keySelector = record -> record.split(",", -1)[0];
