@@ -311,15 +311,15 @@ class ReaderGroupTest {
 
   @Test
   void keysStayInOrderWhenANewGenerationMovesThemToOtherPartitions() {
-    RangeTestJob unfused = SinkShape.MAPPED.deployJob(2, /* isFused= */ false);
+    RangeTestJob unfused = SinkShape.SUPPLIED_KEY.deployJob(2, /* isFused= */ false);
     TestGroup unfusedGroup = new TestGroup(unfused);
     List<TestGroup.Member> members = unfusedGroup.addFollowers(2);
     unfused.simulator.runFor(SETTLING_TIME);
     AsyncProducer sender = unfused.job.openProducer(RangeTestJob.SOURCE);
-    SinkShape.MAPPED.sendRound(unfused, sender, 1);
+    SinkShape.SUPPLIED_KEY.sendRound(unfused, sender, 1);
     unfused.repartitionJob(1);
     assertThat(unfused.watchRoutes().getSink(RangeTestJob.SINK).generations()).hasSize(2);
-    SinkShape.MAPPED.sendRound(unfused, sender, 2);
+    SinkShape.SUPPLIED_KEY.sendRound(unfused, sender, 2);
 
     for (int pollCount = 0; pollCount < 40; pollCount++) {
       members.get(0).consumeBatch();

@@ -70,7 +70,12 @@ enum SinkShape {
               pipeline
                   .readRecords(source, RecordFormat.ofJson(Line.class), KEY, "key")
                   .map("format", Codecs.STRING, line -> line.key() + "," + line.round());
-      case SUPPLIED_KEY -> lines = pipeline.readRecords(source, Codecs.STRING, KEY);
+      case SUPPLIED_KEY ->
+          lines =
+              pipeline
+                  .readRecords(source, Codecs.STRING, KEY)
+                  .map("trim", Codecs.STRING, String::trim)
+                  .map("strip", Codecs.STRING, String::strip);
       default ->
           lines =
               pipeline
