@@ -33,3 +33,10 @@ A test lists the handlers without a rule.
 ## What remains
 
 Refused requests are not logged. The random simulation moves Java clients to a scoped token and tries revoked ones; only scripted simulations cover expiry and a delayed creation. The cost of the key check at the peak load is not measured.
+
+## A worker behind an isolated server
+
+The random simulation found that such a worker accepted a revoked token for up to 6 s (seed 9500082 on b3ffb4fa). Its server takes 2 s to miss the controller, the worker 2 s more to miss a current server,
+and the allowance for an election came on top. A node that polls a server now gets 1 s of that allowance.
+
+In seed 9500237 a worker resumed from a pause, and took an answer from before it as proof that its metadata was current. An answer now counts from its request's deadline at the latest.

@@ -254,7 +254,7 @@ check_mutation load_omits_conversion Conversions \
 
 options=(--faults SCOPED_TOKENS)
 check_mutation isolated_node_accepts_tokens TokenService \
-  '> MAX_DISCONNECTION_NANOS' '< 0'
+  '> current.expiryNanos()' '< 0'
 
 options=(--faults RANGE_CHANGES)
 check_mutation range_sender_reroutes_from_last_acknowledgment LinkSender \

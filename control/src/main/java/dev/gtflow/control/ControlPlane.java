@@ -106,10 +106,7 @@ public final class ControlPlane {
     messenger.setFeatureLevel(replica::getFeatureLevel);
     follower =
         new MetadataFollower(
-            context,
-            describeNode(Incarnations.NONE),
-            () -> raft != null && raft.isCurrent(),
-            this::getClusterId);
+            context, describeNode(Incarnations.NONE), this::isFedByRaft, this::getClusterId);
     channel = new LeaderChannel(context, this::findUpstream, follower, this::handleLeaderInput);
     client = new CommandClient(context, channel);
     catalogs = new Catalogs(replica, client);
@@ -318,6 +315,11 @@ public final class ControlPlane {
   /** Returns whether this node is registered and its metadata is being kept current. */
   public boolean isConnected() {
     return replica.isRegistered() && follower.isCurrent();
+  }
+
+  /** Returns whether this node hears the leader itself, and so polls no server for metadata. */
+  public boolean isFedByRaft() {
+    return raft != null && raft.isCurrent();
   }
 
   /** Returns a future that completes once an operator has removed this node from the cluster. */

@@ -88,12 +88,14 @@ public final class MetadataFollower {
     long timeoutNanos = holdNanos + heartbeatNanos + heartbeatNanos * failureCount / 4;
     MetadataFeed.Fetch fetch =
         new MetadataFeed.Fetch(localNode.id(), replica.getMetadata().getIndex(), holdNanos);
+    long deadlineNanos = loop.nowNanos() + timeoutNanos;
     Futures.onCompletion(
         context.messenger().call(source, fetch, MetadataFeed.FetchResult.class, timeoutNanos),
-        (result, failure) -> loop.execute(() -> handleResult(fetch, result)));
+        (result, failure) -> loop.execute(() -> handleResult(fetch, result, deadlineNanos)));
   }
 
-  private void handleResult(MetadataFeed.Fetch fetch, MetadataFeed.@Nullable FetchResult result) {
+  private void handleResult(
+      MetadataFeed.Fetch fetch, MetadataFeed.@Nullable FetchResult result, long deadlineNanos) {
     if (result == null
         || ControlContext.isForeignCluster(clusterId.getAsLong(), result.clusterId())) {
       switchSource();
@@ -123,7 +125,8 @@ public final class MetadataFollower {
       return;
     }
     if (result.hasLeader() && result.index() >= fetch.appliedIndex()) {
-      currentNanos = loop.nowNanos();
+      // A result that waited through a pause of this process says nothing about the present.
+      currentNanos = Math.min(loop.nowNanos(), deadlineNanos);
     }
     hasSourceAnswered = true;
     failureCount = 0;

@@ -38,7 +38,10 @@ public final class TokenService implements ScopedTokens {
    */
   private static final long MAX_DISCONNECTION_NANOS = SECONDS.toNanos(2);
 
-  private record View(TokenTable table, long timeMillis, long connectedNanos) {}
+  /** A node that polls a server takes 2 s longer to notice, which covers the election already. */
+  private static final long MAX_FOLLOWER_DISCONNECTION_NANOS = 2 * REFRESH_NANOS;
+
+  private record View(TokenTable table, long timeMillis, long expiryNanos) {}
 
   private final NodeServices services;
   private final ControlPlane control;
@@ -91,8 +94,7 @@ public final class TokenService implements ScopedTokens {
     }
     Optional<ScopedToken> valid =
         current.table().findToken(id).filter(token -> !token.hasExpired(current.timeMillis()));
-    if (valid.isPresent()
-        && services.getMainLoop().nowNanos() - current.connectedNanos() > MAX_DISCONNECTION_NANOS) {
+    if (valid.isPresent() && services.getMainLoop().nowNanos() > current.expiryNanos()) {
       throw Retries.createUnavailable(
           "this node has no contact with a controller, so it cannot check scoped tokens");
     }
@@ -108,7 +110,10 @@ public final class TokenService implements ScopedTokens {
             services.clock().getTimeMillis(),
             control.isConnected() || previous == null
                 ? services.getMainLoop().nowNanos()
-                : previous.connectedNanos());
+                    + (control.isFedByRaft()
+                        ? MAX_DISCONNECTION_NANOS
+                        : MAX_FOLLOWER_DISCONNECTION_NANOS)
+                : previous.expiryNanos());
     // A cluster that never had a token pays for no timer.
     if (table.getLastSerial() > 0 && !isRefreshScheduled) {
       isRefreshScheduled = true;
