@@ -72,7 +72,15 @@ that of a journal's first compaction, discard large units. Each cell is the comp
 
 ## Result
 
-The revision after `fb4df7f6` with all changes alternated with `9acb93c8` on four cores of the Xeon, shared with the generator, with the options of a machine with spare cores. Other work kept that host's load between 25 and 77. All runs were exact.
+Three revisions ran side by side on the EPYC, on ten cores each, three times. All runs were exact; the host withheld 252, 61 and 26 CPU-seconds. **The cluster equals `9acb93c8` within the noise, and is 9% below `72fef351`.**
+
+| ns an event | All | Truck tasks | Main loops | Compilers | Journals |
+|---|---|---|---|---|---|
+| `72fef351` | 464, 401, 395 | 309, 272, 267 | 86, 80, 77 | 33, 21, 23 | 17, 13, 12 |
+| `9acb93c8` | 488, 449, 447 | 302, 283, 277 | 92, 86, 86 | 41, 37, 42 | 33, 26, 25 |
+| `b22aec5a` | 485, 436, 443 | 288, 267, 265 | 94, 88, 87 | 54, 35, 34 | 20, 18, 20 |
+
+Earlier, the revision after `fb4df7f6` with all changes alternated with `9acb93c8` on four cores of the Xeon, shared with the generator, with the options of a machine with spare cores. Other work kept that host's load between 25 and 77. All runs were exact.
 
 | Million events per CPU-second | Runs | Median | Truck tasks; compilers, ns |
 |---|---|---|---|
@@ -97,7 +105,7 @@ None was improved beyond the changes above. Their profiles are as flat.
 
 ## What remains, in order
 
-1. Repeat the comparison with `9acb93c8` and `72fef351` on an idle machine, also with a warm-up of 300 s, and with Kafka and Flink.
+1. Repeat the comparison with a warm-up of 300 s, which also shows what `InlineSmallCode` costs for good, and with Kafka and Flink.
 2. A flush every 16 checkpoints costs about 16 ns, with its full key updates and their bytes. Twice the interval would save half, and double what a takeover replays. Time both sides.
 3. A native parser with prefetch instructions could save an estimated 60 ns. It needs a C compiler in the build and a second parser, and was not built.
 4. Under a latency target, let a task wait for exactly the senders of its last round. Ledger tasks seem to commit twice in each.
