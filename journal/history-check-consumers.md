@@ -31,6 +31,8 @@ The builds were from `bebc9001` to `912a8d90`.
 The first checker reported gaps, repeats and disorder when its client divided keys wrongly, and a record that was dropped from its input. The second reported a dropped, a repeated and a reordered record.
 Only the last run required a begun commit of each record. Earlier ones required its delivery, and counted those without a confirmed commit: 409 in one run, and otherwise none.
 
+Seven more histories followed, three of them on `446d128b` and two on `41eeaed5`. All were exact.
+
 ## Findings
 
 None was a lost, repeated, reordered or wrong record.

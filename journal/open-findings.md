@@ -44,3 +44,6 @@ Seeds are for `simulation/simulate SEED` on commit c40b76b4, where 698 of 700 se
 | The mutation `kafka_continues_unknown_stream_anywhere` is not detected | 21 seeds |
 | 100 Kafka producers at the peak load were 17 to 41 s behind after a cold start | Three runs, cut off before their check |
 | `OverloadTest.joinsEventsThatWaitedForWithheldPlans` had a false failover without fusion | One run at a load average of 75 on 32 cores; the output was exact |
+| In `FatalJobCodeTest.leakOverManyTasksSuspendsOnlyItsJob`, the only server answered no status for 10 s while a job filled its heap | One run on 41eeaed5, at a load average of about 80. The test thus depends on the machine's speed |
+| A `job resume` can return without the error of a record that fails again | One of six seeds of `NodeFaultTest.resumeLoadsNoFurtherCopyOfTheJob`; probably before the producer has sent it again |
+| The simulation accepts `task_not_processing` from a query at any time | An independent reading |

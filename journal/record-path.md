@@ -80,6 +80,8 @@ Three revisions ran side by side on the EPYC, on ten cores each, three times. Al
 | `9acb93c8` | 488, 449, 447 | 302, 283, 277 | 92, 86, 86 | 41, 37, 42 | 33, 26, 25 |
 | `b22aec5a` | 485, 436, 443 | 288, 267, 265 | 94, 88, 87 | 54, 35, 34 | 20, 18, 20 |
 
+Alone on that machine, `41eeaed5` then alternated with `9acb93c8`: 2.53, 2.38 and 2.29 million events per CPU-second against 2.37, 2.42 and 2.58. Its producers and readers took 0.32 to 0.35 cores instead of 0.30 to 0.31.
+
 Earlier, the revision after `fb4df7f6` with all changes alternated with `9acb93c8` on four cores of the Xeon, shared with the generator, with the options of a machine with spare cores. Other work kept that host's load between 25 and 77. All runs were exact.
 
 | Million events per CPU-second | Runs | Median | Truck tasks; compilers, ns |
