@@ -33,7 +33,7 @@ record CheckpointSchedule(long sourceNanos, long downstreamNanos, long phaseNano
       // The writes of a tick then do not depend on the stripe's width.
       // A large job's ticks wait for late batches, so they need no margin; see InputRounds.
       return new CheckpointSchedule(
-          baseNanos, baseNanos / 2, taskCount > ScheduleRules.MAX_NARROW_FAN_OUT ? 0 : phaseNanos);
+          baseNanos, System.getProperty("gtflow.catchUp") == null ? baseNanos / 2 : baseNanos, taskCount > ScheduleRules.MAX_NARROW_FAN_OUT ? 0 : phaseNanos);
     }
     boolean hasManyShards =
         (long) taskCount * stripeWidth > (long) MAX_UNSCALED_SHARD_COUNT * serverCount;

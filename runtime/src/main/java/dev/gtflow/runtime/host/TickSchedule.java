@@ -43,6 +43,11 @@ record TickSchedule(
    */
   long getDelayNanos(long nowNanos, long runningNanos) {
     long extendedNanos = getExtendedIntervalNanos();
+    long catchUpNanos = Long.getLong("gtflow.catchUp", 0) * 1_000_000;
+    long elapsedNanos = Math.floorMod(nowNanos + clockOffset.getAsLong(), extendedNanos);
+    if (roundPhaseNanos == 0 && extendedNanos == intervalNanos && elapsedNanos < catchUpNanos) {
+      return Math.min(catchUpNanos - elapsedNanos, Math.max(intervalNanos / FIRST_TICK_DIVISOR, runningNanos));
+    }
     return Math.min(
         extendedNanos - Math.floorMod(nowNanos + clockOffset.getAsLong(), extendedNanos),
         Math.max(intervalNanos / FIRST_TICK_DIVISOR, runningNanos));

@@ -10,7 +10,7 @@ record StripeShape(int memberCount, int dataShardCount, int writeQuorum) {
   private static final int MEMBERS_PER_SPARE = 16;
 
   /** The share of the members beyond the tolerance that a wide checkpoint log spares. */
-  private static final int SPARE_PERCENT = 60;
+  private static final int SPARE_PERCENT = Integer.getInteger("gtflow.sparePercent", 60);
 
   static final int MAX_BULKY_COPY_COUNT = 3;
 
