@@ -187,7 +187,7 @@ The phase gained about the 100 ms that it had cost, judging by runs on different
 
 The questions: do ledgers that tick with the sources, instead of twice as often, save a node's CPU time; does an interval of 200 ms then meet the p99; what do smaller compilations and a quorum of 220 add; and where does a new controller's first second go?
 
-Main of that day ran with switches for the variants (b8db1a5e, which was not kept), on one set of machines and in this order. All five runs were exact. The first run on new machines is often the noisiest, which favors the others.
+Main of that day ran with switches for the variants (b8db1a5e; the switches were then removed), on one set of machines and in this order. All five runs were exact. The first run on new machines is often the noisiest, which favors the others.
 
 | Seconds 50 to 82; latencies from second 40 on | Ticks of 250 and 125 ms | One tick of 200 ms | Also `InlineSmallCode=1000`, `FreqInlineSize=100` and a quorum of 220 | The same with 250 ms |
 |---|---|---|---|---|
