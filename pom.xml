@@ -250,7 +250,7 @@
   </build>
 
   <profiles>
-    <!-- Adds the slow fault scenarios; see docs/fault-tests.md. -->
+    <!-- Adds the slow fault scenarios; see docs/internals/fault-tests.md. -->
     <profile>
       <id>faults</id>
       <properties>

@@ -10,7 +10,7 @@
 
   <!-- A module of its own, because Jib skips those that are packaged as a POM. -->
   <artifactId>gtflow-image</artifactId>
-  <description>The container image: the distribution in /opt/gtflow. See docs/kubernetes.md.</description>
+  <description>The container image: the distribution in /opt/gtflow. See docs/guides/kubernetes.md.</description>
 
   <properties>
     <!-- Any image with Java 17 or later, bash and coreutils. -->

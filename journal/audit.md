@@ -3,7 +3,7 @@
 The simulation runs the protocol classes, but not sockets, disks, threads or process start-up, and it was
 written together with the protocols. This audit was made by a model that wrote no product code. It used the
 public client, the commands and HTTP, recorded what producers and live readers saw while nodes failed, and
-checked that history against each [promise](../docs/guarantees.md).
+checked that history against each [promise](../docs/reference/guarantees.md).
 
 ## How to record a history
 
@@ -206,7 +206,7 @@ The journal mixes `O_DIRECT` and buffered I/O on one file. open(2) advises again
 
 ## Third audit
 
-[Fault tests](../docs/fault-tests.md) has the results for `b087c01`. On that commit the 75 tests of `-Pfaults` also passed, on
+[Fault tests](../docs/internals/fault-tests.md) has the results for `b087c01`. On that commit the 75 tests of `-Pfaults` also passed, on
 six cores; the longest wait was 17.0 s, while 12 of 25 JVMs started at once. A rehearsal on `f38c106` was exact too, and
 changed two things:
 
@@ -275,7 +275,7 @@ Not changed:
 
 ## Fourth audit
 
-[Fault tests](../docs/fault-tests.md) has the results. `mvn verify -Pfaults` ran on `19ea79b`, on four cores: 859 tests passed and 2 failed.
+[Fault tests](../docs/internals/fault-tests.md) has the results. `mvn verify -Pfaults` ran on `19ea79b`, on four cores: 859 tests passed and 2 failed.
 
 | Failure | Cause | Outcome |
 |---|---|---|
@@ -306,7 +306,7 @@ On real machines:
 
 ## Fifth audit
 
-[Fault tests](../docs/fault-tests.md) has the results for `e794258`. No test failed, and none was repeated.
+[Fault tests](../docs/internals/fault-tests.md) has the results for `e794258`. No test failed, and none was repeated.
 
 Reading the product changes of `29bc2e3..e794258` found one defect. `bf5751d` kept stalled tasks in place while most *nodes*
 reported stalls, so a faulty machine that hosted most nodes would never have lost its tasks. `e794258` also requires most machines.

@@ -1,6 +1,6 @@
 # Choosing splits and merges by load
 
-**Problem.** An added server got no work until an operator repartitioned, and equal ranges do not carry equal loads. [Scaling](../docs/scaling.md) has the rules.
+**Problem.** An added server got no work until an operator repartitioned, and equal ranges do not carry equal loads. [Scaling](../docs/guides/scaling.md) has the rules.
 
 It began as an option, and is now the default for new jobs. [load-placement.md](load-placement.md) replaced the rule on a node's share below, and has the later measurements.
 

@@ -44,7 +44,7 @@ It is now a symptom like the others.
 ## Slow machines
 
 A slow node commits and answers in time, so the signals are its timers' delay, its commit time and the age of its producers' oldest record, each against the median.
-[docs/scale.md](../docs/scale.md#slow-machines) has the results. These were wrong at first, on nine real servers:
+[docs/reference/scale.md](../docs/reference/scale.md#slow-machines) has the results. These were wrong at first, on nine real servers:
 
 | Finding | Change | Effect |
 |---|---|---|

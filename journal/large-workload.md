@@ -1,6 +1,6 @@
 # The large-state workload, and where the spilling store spent its time
 
-[Benchmark](../docs/benchmark.md#large-state) describes the traffic. This entry has the decisions behind it, and the last measurement of the store that spilled keys to a local file.
+[Benchmark](../docs/reference/benchmark.md#large-state) describes the traffic. This entry has the decisions behind it, and the last measurement of the store that spilled keys to a local file.
 
 ## Checking 20 billion remembered events
 

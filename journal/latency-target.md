@@ -10,7 +10,7 @@
 | Commit whenever input has arrived and the last commit is durable | Not built. With many producers, each task would commit continuously at any target, and no two would share a sync |
 | **Early ticks beside the regular ones, at most one in each window** | Chosen. The first input of a window commits almost at once, so clock skew costs CPU time but no latency. Continuous input commits at the windows' aligned ends. Overload extends windows by the existing rule |
 
-The target is part of the job's definition. Producers get it with their routes, and servers look it up for each shard, so no message of the log changed. [The manual](../docs/latency.md) has the shares.
+The target is part of the job's definition. Producers get it with their routes, and servers look it up for each shard, so no message of the log changed. [The manual](../docs/guides/latency.md) has the shares.
 
 ## Where the time goes
 

@@ -1,7 +1,7 @@
 # Placing tasks by load and capacity
 
 **Problem.** Placement evened the counts of tasks. A server with a third of the others' cores held the job to 38% of the capacity, since the utilization was that of the whole machine.
-From 3 to 4 nodes, six equal ranges left the busiest node as busy as before. [Scaling](../docs/scaling.md) has the rules.
+From 3 to 4 nodes, six equal ranges left the busiest node as busy as before. [Scaling](../docs/guides/scaling.md) has the rules.
 
 ## Decisions
 

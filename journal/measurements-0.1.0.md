@@ -92,7 +92,7 @@ Three runs each of commit `19ea79b`, which shared five cores of a busy AMD EPYC 
 | `--nodes 9` | 2.04 (1.86-2.19) | 406 (385-425) | 4,057 | Met |
 
 The nine servers had a 300 ms checkpoint interval. Every checkpoint reaches every server, so messages grow with the square of their number. With nine, the main loops take
-157 ns per event, the compilers 52 and the journals 42. [Storage](../docs/storage.md#with-a-bare-majority) has degraded clusters.
+157 ns per event, the compilers 52 and the journals 42. [Storage](../docs/internals/storage.md#with-a-bare-majority) has degraded clusters.
 
 Three servers held **16 million events/s** on 4.3 of machine A's cores, at a `billing` p99 of 414 and 448 ms, in two of three runs of
 commit `808fe58`. The other was still catching up from its start, at 19.8 million events/s.
@@ -176,7 +176,7 @@ to 28% more here, and 7 and 11% less in two earlier pairs. They avoid a shuffle'
 ## Many producers
 
 These runs had 10,000 producers, on a busy AMD EPYC virtual machine, with `early-compilation.options` and commit `19ea79b` unless
-another is named. For separate clients, two [load processes](../docs/benchmark.md#an-existing-cluster-and-several-load-processes) with
+another is named. For separate clients, two [load processes](../docs/reference/benchmark.md#an-existing-cluster-and-several-load-processes) with
 `--producers 2500 --separate-clients` and `GTFLOW_JAVA_OPTIONS="-Xms6g -Xmn3g"` gave each server 10,000 connections. Each figure is one
 run of 20 s, after 45 to 90 s of warm-up.
 

@@ -8,7 +8,7 @@ median machine 37% busy, against 5% with 4 peers. That is about 170 µs for each
 
 ## Design
 
-[The architecture](../docs/architecture.md#the-overlay) describes the result. The decisions behind it:
+[The architecture](../docs/internals/architecture.md#the-overlay) describes the result. The decisions behind it:
 
 - **One router for all topologies.** A frame goes to a relay of its origin's cell, to one of its target's, and to the target. Its origin chooses a column, from which each hop starts its search for a usable relay.
   Column 0 gives cells, and the target's own column gives the grid. The target's column modulo 2, 4 or 8 gives the steps between them, which heavy traffic takes by itself.
@@ -93,7 +93,7 @@ A takeover then waited 2 s for a member that refused it, and went on without the
 
 Loopback packets are cheap, and on a saturated machine each hop waits for a core. So relays gain nothing there, and such runs cannot choose a topology.
 
-The 391 workers of [400 processes](../docs/many-processes.md) now pass through their target's server too. Seconds 45 to 60 on 32 idle cores, two alternating runs each:
+The 391 workers of [400 processes](../docs/internals/many-processes.md) now pass through their target's server too. Seconds 45 to 60 on 32 idle cores, two alternating runs each:
 
 | Commit | Cores | Acknowledgment p50 | `billing` p99 | Longest latency of the cold start | Failovers in the warm-up |
 |---|---|---|---|---|---|

@@ -1,7 +1,7 @@
 # Queries of committed state
 
 **Problem.** `state get` selected the key, flushed its task and waited for that checkpoint: 50 ms and a disk write for each key. A portal needs 50,000 reads a second at a p99 of 10 ms, beside the fleet job's peak load.
-[The guide](../docs/queries.md) describes the result.
+[The guide](../docs/guides/queries.md) describes the result.
 
 ## Where the durable version comes from
 

@@ -1,6 +1,6 @@
 # Replacing MicroRaft
 
-[docs/consensus.md](../docs/consensus.md) describes the result, and [controller-raft.md](controller-raft.md) what preceded it.
+[docs/internals/consensus.md](../docs/internals/consensus.md) describes the result, and [controller-raft.md](controller-raft.md) what preceded it.
 
 ## Problem
 

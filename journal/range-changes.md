@@ -2,7 +2,7 @@
 
 **Problem.** A repartitioning paused the whole job, for 75 s at 8 million ids, and left tasks behind: 35 changes turned 16 tasks into 544. One range at a time
 should change instead. The first design on paper had counterexamples, so the protocol was modeled before it was built.
-[architecture.md](../docs/architecture.md#one-split) describes what was built. [producer-sequences.md](producer-sequences.md), [range-cursors.md](range-cursors.md) and [sealed-logs.md](sealed-logs.md) cover the clients and the finished tasks.
+[architecture.md](../docs/internals/architecture.md#one-split) describes what was built. [producer-sequences.md](producer-sequences.md), [range-cursors.md](range-cursors.md) and [sealed-logs.md](sealed-logs.md) cover the clients and the finished tasks.
 
 ## The model
 

@@ -4,7 +4,7 @@
 
 State was a replay log of slot-relative deltas, with a local spill file that no successor could use. With three heaps of 1 GiB, a kill stalled a deduplicating job for 34 s at
 4.4 million ids and for 127 s at 6.5 million, because a restore replayed every key and spilled it again. Each snapshot rewrote cold keys, eviction ignored recency, and deleted
-keys freed no memory. [docs/state.md](../docs/state.md) describes the result; this entry has the decisions above the runs.
+keys freed no memory. [docs/guides/state.md](../docs/guides/state.md) describes the result; this entry has the decisions above the runs.
 
 ## Decisions
 

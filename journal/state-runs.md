@@ -3,7 +3,7 @@
 ## The problem
 
 A restore replayed all state, so a kill stalled a deduplicating job for 127 s at 6.5 million ids. The target is 1 billion remembered events on three servers with 1 GiB of memory and 25 GB of disk each, at
-1.5 million events/s and 2 µs of CPU an event. [The cache](state-cache.md) is the upper half; this is the store under it. [The manual](../docs/runs.md) describes the result.
+1.5 million events/s and 2 µs of CPU an event. [The cache](state-cache.md) is the upper half; this is the store under it. [The manual](../docs/internals/runs.md) describes the result.
 
 | Limit | Arithmetic | Result |
 |---|---|---|

@@ -4,7 +4,7 @@
 
 Progress is promised whenever a majority of machines is healthy. Three replicas cannot give that on
 nine machines, and nine replicas store nine bytes per byte. A Reed-Solomon stripe over all machines
-gives the same guarantee for 2.25 bytes per byte. `docs/storage.md` has the resulting protocol; this
+gives the same guarantee for 2.25 bytes per byte. `docs/internals/storage.md` has the resulting protocol; this
 entry has the choices and the mistakes.
 
 ## The coder

@@ -1,6 +1,6 @@
 # From 5 to 1,000 real machines
 
-The figures that still hold are in [docs/scale.md](../docs/scale.md). This is how they came about.
+The figures that still hold are in [docs/reference/scale.md](../docs/reference/scale.md). This is how they came about.
 [saturation.md](saturation.md) and [broken-links.md](broken-links.md) continue it.
 
 ## Message budget

@@ -35,7 +35,7 @@ nodeSelector: {{ toJson .values.nodeSelector }}
 tolerations: {{ toJson .values.tolerations }}
 containers:
   - name: gtflow
-    image: {{ required "image is required; docs/kubernetes.md says how to build it" $chart.image | quote }}
+    image: {{ required "image is required; docs/guides/kubernetes.md says how to build it" $chart.image | quote }}
     args:
       - node
       - --config=/etc/gtflow/node.properties

@@ -92,7 +92,7 @@ class DistributionTest {
   @Test
   void containsEveryFileThatTheManualLinksTo() throws Exception {
     Pattern relativeLink = Pattern.compile("]\\(([^):#\\s]+)[#)]");
-    try (Stream<Path> files = Files.list(product.resolvePath("gtflow/docs"))) {
+    try (Stream<Path> files = Files.walk(product.resolvePath("gtflow/docs"))) {
       List<Path> targets = new ArrayList<>();
       for (Path page : files.filter(file -> file.toString().endsWith(".md")).toList()) {
         relativeLink

@@ -21,14 +21,14 @@ class ManualExamplesTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "first-job.md",
-        "channel-types.md",
-        "job-api.md",
-        "testing-jobs.md",
-        "async-calls.md",
-        "binary-sources.md",
-        "chained-jobs.md",
-        "event-time.md"
+        "guides/first-job.md",
+        "reference/channel-types.md",
+        "reference/job-api.md",
+        "guides/testing-jobs.md",
+        "guides/async-calls.md",
+        "guides/binary-sources.md",
+        "guides/chained-jobs.md",
+        "guides/event-time.md"
       })
   void quotesOnlyCompiledCode(String pageName) throws IOException {
     String sources = readSources("examples") + readSources("template");

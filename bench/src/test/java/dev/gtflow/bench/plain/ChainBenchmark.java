@@ -40,7 +40,7 @@ import java.util.zip.CRC32C;
 /**
  * Times one task of each chain of a job and their checkpoints, without network, log or sink
  * compression. The argument is a constant of {@link PlainJobs} or {@link NexmarkJobs}, or the class
- * of a fleet job. Two versions must print the same checksum. See docs/benchmark.md.
+ * of a fleet job. Two versions must print the same checksum. See docs/reference/benchmark.md.
  */
 final class ChainBenchmark implements ChainEnvironment {
   /** One of three partitions at the peak load, with a checkpoint every 250 ms. */

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Turns all evidence about running nodes into one {@link Condition} for each. A {@link Symptom}
  * that lasts is confirmed, and each incident raises the node's penalty, which runs down with the
- * clock. See docs/controller.md.
+ * clock. See docs/internals/controller.md.
  */
 final class HealthModel {
   private static final Logger LOG = LoggerFactory.getLogger(HealthModel.class);

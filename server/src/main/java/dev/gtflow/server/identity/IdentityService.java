@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Joins a node to its cluster, keeps its membership current, and ends it when another process has
- * taken its place. docs/identity.md describes the protocol. Main loop only.
+ * taken its place. docs/internals/identity.md describes the protocol. Main loop only.
  */
 public final class IdentityService implements ServerDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(IdentityService.class);

@@ -36,7 +36,8 @@ import picocli.CommandLine.Option;
 
 /**
  * Sends events to a running fleet job over HTTP and through Kafka, and checks its segments over
- * HTTP, in Kafka and in PostgreSQL, while an operator injects faults. See docs/fault-tests.md.
+ * HTTP, in Kafka and in PostgreSQL, while an operator injects faults. See
+ * docs/internals/fault-tests.md.
  */
 public final class InterfaceAudit implements Callable<Integer> {
   private static final int ROUNDS_PER_SECOND = 10;

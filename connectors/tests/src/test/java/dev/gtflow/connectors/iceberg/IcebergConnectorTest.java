@@ -91,7 +91,7 @@ class IcebergConnectorTest {
     }
   }
 
-  /** The recipe of docs/iceberg.md. */
+  /** The recipe of docs/guides/iceberg.md. */
   @Test
   void recomputesAWeekWithACorrectedTariff() throws Exception {
     String options =
