@@ -5,7 +5,7 @@
 
   <groupId>dev.gtflow</groupId>
   <artifactId>gtflow-parent</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>A dataflow runtime whose channels declare their ordering and delivery.</description>
 
@@ -233,6 +233,33 @@
       </plugins>
     </pluginManagement>
     <plugins>
+      <!-- Class paths such as lib/* would also load the jars that a build of another version left. -->
+      <plugin>
+        <artifactId>maven-clean-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>delete-jars-of-other-versions</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>clean</goal>
+            </goals>
+            <configuration>
+              <excludeDefaultDirectories>true</excludeDefaultDirectories>
+              <filesets>
+                <fileset>
+                  <directory>${project.build.directory}</directory>
+                  <includes>
+                    <include>**/gtflow-*.jar</include>
+                  </includes>
+                  <excludes>
+                    <exclude>**/*-${project.version}*.jar</exclude>
+                  </excludes>
+                </fileset>
+              </filesets>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>

@@ -9,7 +9,7 @@
   <description>A gtflow job. Copy this directory to start your own.</description>
 
   <properties>
-    <gtflow.version>0.1.0</gtflow.version>
+    <gtflow.version>0.2.0</gtflow.version>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
