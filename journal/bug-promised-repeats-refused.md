@@ -12,5 +12,5 @@ request that began with an overlap.
 archived as rows of the existing format under derived ids, 20 bytes each, which do not count against the limit of ids.
 
 **Test.** `BulkSubmissionsTest.comparesTheWholeBodyIfASliceIsUnverifiable`,
-`RequestHistoryTest.requestThatBeganWithAnOverlapCanBeRepeatedWithoutRecordHashes` and
+`RequestChecksumsTest.requestThatBeganWithAnOverlapCanBeRepeatedWithoutRecordHashes` and
 `ProducerTableTest.archiveKeepsTheRequestBoundariesOfHttpProducersWithoutCountingThem`.

@@ -18,5 +18,5 @@ The proof: with more old requests than bits of state, two journals J and K leave
 
 The relay's state and the request are equal. Keeping four bytes for each record instead would grow by 518 GB a day at the peak load.
 
-**Test.** `RequestHistoryTest.consecutiveReplaysAreComparedAtTheFirstKnownPosition` and
+**Test.** `RequestChecksumsTest.consecutiveReplaysAreComparedAtTheFirstKnownPosition` and
 `BulkSubmissionsTest.replaySkipsNoSliceOfABodyThatCanBeCompared`.

@@ -5,7 +5,7 @@ import dev.gtflow.control.ControlPlane;
 import dev.gtflow.control.time.ClockService;
 import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.Partitioning;
-import dev.gtflow.protocol.admin.StageHistory;
+import dev.gtflow.protocol.admin.StageSeries;
 import dev.gtflow.protocol.auth.Authenticator;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
@@ -315,8 +315,8 @@ public final class Node {
     return statusService.getStatus();
   }
 
-  public CompletableFuture<List<StageHistory>> getStageHistory() {
-    return statusService.getHistory();
+  public CompletableFuture<List<StageSeries>> getStageSeries() {
+    return statusService.getStageSeries();
   }
 
   /** Returns the statuses of this node's own tasks. */

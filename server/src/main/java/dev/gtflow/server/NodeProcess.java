@@ -217,7 +217,7 @@ public final class NodeProcess {
                     environment.getMainLoop(),
                     () -> node.getControl().isConnected(),
                     node::getClusterStatus,
-                    node::getStageHistory,
+                    node::getStageSeries,
                     node.getMetrics())
                 .listRoutes());
     routes.addAll(DashboardFiles.listRoutes());

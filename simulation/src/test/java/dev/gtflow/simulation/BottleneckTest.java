@@ -25,7 +25,7 @@ import dev.gtflow.protocol.admin.Bottleneck;
 import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.JobSummary;
-import dev.gtflow.protocol.admin.StageHistory;
+import dev.gtflow.protocol.admin.StageSeries;
 import dev.gtflow.protocol.admin.StageTotals;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.server.Node;
@@ -217,7 +217,7 @@ class BottleneckTest {
     nodes.get(0).getProcess().kill();
     simulator.runFor(Duration.ofSeconds(30));
 
-    List<StageHistory.Point> points = fetchPoints(nodes.get(1));
+    List<StageSeries.Point> points = fetchPoints(nodes.get(1));
     assertThat(points.get(5).totals().taskCount()).isEqualTo(2);
     assertComplete(points.get(points.size() - 1), 3);
     ClusterStatus status = fetchStatus(nodes.get(1));
@@ -243,13 +243,13 @@ class BottleneckTest {
         .satisfies(point -> assertComplete(point, 33));
   }
 
-  private static void assertComplete(StageHistory.Point point, int taskCount) {
+  private static void assertComplete(StageSeries.Point point, int taskCount) {
     assertThat(point.totals().taskCount()).isEqualTo(point.partitionCount()).isEqualTo(taskCount);
     assertThat(point.totals().recordsPerSecond()).isCloseTo(300, withinPercentage(15));
   }
 
-  private List<StageHistory.Point> fetchPoints(SimulatedNode node) {
-    return callNode(node, Node::getStageHistory).stream()
+  private List<StageSeries.Point> fetchPoints(SimulatedNode node) {
+    return callNode(node, Node::getStageSeries).stream()
         .filter(stage -> stage.stage().equals("slow"))
         .findFirst()
         .orElseThrow()

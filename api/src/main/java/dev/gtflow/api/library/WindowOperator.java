@@ -26,7 +26,7 @@ public final class WindowOperator<K, T, A, R> implements OneInputOperator<T> {
   private final WindowAggregate<K, T, A, R> aggregate;
   private final RowState<Field> window;
   private final ValueState<A> accumulator;
-  private final EventTimeHistory history;
+  private final LatenessCheck lateness;
   private final IdleTimer idleTimer;
   private final MetricCounter lateRecords;
 
@@ -41,7 +41,7 @@ public final class WindowOperator<K, T, A, R> implements OneInputOperator<T> {
     this.aggregate = aggregate;
     this.window = context.getRowState("window", Field.class);
     this.accumulator = context.getValueState("accumulator", aggregate.accumulatorCodec());
-    this.history = new EventTimeHistory(context);
+    this.lateness = new LatenessCheck(context);
     this.idleTimer =
         context.getIdleTimer("idle-timer", windows.getIdleTimeout(), this::closeIdleWindow);
     this.lateRecords = context.getRecordCount("late");
@@ -53,11 +53,11 @@ public final class WindowOperator<K, T, A, R> implements OneInputOperator<T> {
     long endMillis = startMillis + windows.getLengthMillis();
     A value = accumulator.get();
     if (value == null) {
-      history.openWindow(Long.MIN_VALUE);
+      lateness.openWindow(Long.MIN_VALUE);
       value = createAccumulator();
     } else if (startMillis >= window.get(Field.END_MILLIS)) {
       emitOpenWindow(Window.Trigger.LATER_RECORD, value);
-      history.openWindow(window.get(Field.START_MILLIS));
+      lateness.openWindow(window.get(Field.START_MILLIS));
       value = createAccumulator();
     } else if (endMillis > window.get(Field.START_MILLIS)) {
       startMillis = Math.min(startMillis, window.get(Field.START_MILLIS));
@@ -74,7 +74,7 @@ public final class WindowOperator<K, T, A, R> implements OneInputOperator<T> {
     accumulator.set(aggregate.addFunction().apply(value, record));
     window.set(Field.START_MILLIS, startMillis);
     window.set(Field.END_MILLIS, endMillis);
-    history.countRecord();
+    lateness.countRecord();
     idleTimer.restart();
   }
 
@@ -87,8 +87,8 @@ public final class WindowOperator<K, T, A, R> implements OneInputOperator<T> {
   }
 
   private boolean tryRewind(long startMillis, long endMillis, A openValue) {
-    long openRecordCount = history.getRecordCount();
-    if (!history.tryRewind(startMillis, endMillis, window.get(Field.START_MILLIS))) {
+    long openRecordCount = lateness.getRecordCount();
+    if (!lateness.tryRewind(startMillis, endMillis, window.get(Field.START_MILLIS))) {
       return false;
     }
     lateRecords.add(openRecordCount);
@@ -100,7 +100,7 @@ public final class WindowOperator<K, T, A, R> implements OneInputOperator<T> {
     emitOpenWindow(Window.Trigger.IDLE_TIMEOUT, requireNonNull(accumulator.get()));
     accumulator.clear();
     window.clear();
-    history.clear();
+    lateness.clear();
   }
 
   /** All keys and tasks share the initial value, and the add function may modify its argument. */

@@ -80,7 +80,7 @@ public final class ChainDriver implements TaskComponent {
   private final InputSelector selector;
 
   /** Null unless an idle timer has a long timeout. */
-  private final @Nullable InterruptionHistory interruptions;
+  private final @Nullable InputInterruptions interruptions;
 
   private final FlushWaiters flushWaiters;
 
@@ -121,7 +121,7 @@ public final class ChainDriver implements TaskComponent {
     interruptions =
         store.getIdleTimers().stream()
                 .anyMatch(timers -> timers.getTimeoutMillis() > InputWatermark.MAX_GRACE_MILLIS)
-            ? new InterruptionHistory(store, spec.id().toString())
+            ? new InputInterruptions(store, spec.id().toString())
             : null;
   }
 
@@ -307,7 +307,7 @@ public final class ChainDriver implements TaskComponent {
     selector.finishRestore();
     if (interruptions != null) {
       interruptions.finishRestore();
-      ports.getWatermark().setHistory(interruptions);
+      ports.getWatermark().setInterruptions(interruptions);
     }
     if (!selector.getPhase().mayCommit()) {
       // A failure in this phase abandons the upgrade.

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds a time before which all input sent to the job has reached this task's stages, so that idle
  * timers can tell a silent key from one whose records wait. It polls the task's senders, and they
- * theirs, but only while an idle timer is due or an {@link InterruptionHistory} asks. See
+ * theirs, but only while an idle timer is due or an {@link InputInterruptions} asks. See
  * journal/timers.md.
  */
 public final class InputWatermark implements TaskComponent {
@@ -34,7 +34,7 @@ public final class InputWatermark implements TaskComponent {
   /** After an interruption, producers get the timeout to send again, within these bounds. */
   private static final long MIN_GRACE_MILLIS = 2_000;
 
-  /** A longer timeout needs an {@link InterruptionHistory}, or rare failures would stop it. */
+  /** A longer timeout needs an {@link InputInterruptions}, or rare failures would stop it. */
   static final long MAX_GRACE_MILLIS = 30_000;
 
   /** Idle timers fire at least this late, so a smaller step makes none early. */
@@ -65,7 +65,7 @@ public final class InputWatermark implements TaskComponent {
   private final Set<Integer> awaitedChannelIds = new HashSet<>();
   private @Nullable Watermark confirmed;
   private CompletableFuture<Void> poll = CompletableFuture.completedFuture(null);
-  private @Nullable InterruptionHistory history;
+  private @Nullable InputInterruptions interruptions;
   private long clockOffsetMillis;
   private long interruptionNanos;
   private long nextPollNanos = Long.MIN_VALUE;
@@ -83,14 +83,14 @@ public final class InputWatermark implements TaskComponent {
     requests = GetWatermark.listRequests(spec, job);
   }
 
-  void setHistory(@Nullable InterruptionHistory history) {
-    this.history = history;
+  void setInterruptions(@Nullable InputInterruptions interruptions) {
+    this.interruptions = interruptions;
   }
 
   long postponeIdleDeadline(long deadlineMillis, long timeoutMillis) {
-    return history == null
+    return interruptions == null
         ? deadlineMillis
-        : history.postponeDeadline(deadlineMillis, timeoutMillis);
+        : interruptions.postponeDeadline(deadlineMillis, timeoutMillis);
   }
 
   SourceQueue createSourceQueue() {
@@ -189,9 +189,9 @@ public final class InputWatermark implements TaskComponent {
       watermark = watermark.merge(queue.getWatermarkNanos(), queue.getLastStallEndNanos());
     }
     confirmed = watermark;
-    if (history != null) {
+    if (interruptions != null) {
       long nowMillis = clock.getTimeMillis();
-      history.recordPoll(
+      interruptions.recordPoll(
           nowMillis - TimeUnit.NANOSECONDS.toMillis(nowNanos() - watermark.interruptionNanos()),
           nowMillis - TimeUnit.NANOSECONDS.toMillis(nowNanos() - watermark.watermarkNanos()),
           nowMillis);

@@ -587,7 +587,7 @@ public final class Task implements TaskContext, ChannelContext {
   private void forgetChain() {
     chain = null;
     monitor.setSources(List::of, List::of, List::of, List::of);
-    ports.getWatermark().setHistory(null);
+    ports.getWatermark().setInterruptions(null);
   }
 
   private void closeComponents() {

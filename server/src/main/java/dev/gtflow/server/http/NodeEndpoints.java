@@ -1,7 +1,7 @@
 package dev.gtflow.server.http;
 
 import dev.gtflow.protocol.admin.ClusterStatus;
-import dev.gtflow.protocol.admin.StageHistory;
+import dev.gtflow.protocol.admin.StageSeries;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Permission;
@@ -23,7 +23,7 @@ public final class NodeEndpoints {
   private final EventLoop mainLoop;
   private final BooleanSupplier isReady;
   private final Supplier<CompletableFuture<ClusterStatus>> statusSupplier;
-  private final Supplier<CompletableFuture<List<StageHistory>>> historySupplier;
+  private final Supplier<CompletableFuture<List<StageSeries>>> historySupplier;
   private final Metrics metrics;
   private final CpuTimes cpuTimes = new CpuTimes(Path.of("/proc"));
 
@@ -31,7 +31,7 @@ public final class NodeEndpoints {
       EventLoop mainLoop,
       BooleanSupplier isReady,
       Supplier<CompletableFuture<ClusterStatus>> statusSupplier,
-      Supplier<CompletableFuture<List<StageHistory>>> historySupplier,
+      Supplier<CompletableFuture<List<StageSeries>>> historySupplier,
       Metrics metrics) {
     this.mainLoop = mainLoop;
     this.isReady = isReady;

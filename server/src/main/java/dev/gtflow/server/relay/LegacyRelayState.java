@@ -36,13 +36,13 @@ final class LegacyRelayState {
       ResumeToken.Version1 token, Map<String, Producer> producers, List<Request> requests) {}
 
   private final HttpProducerTable producers;
-  private final RequestHistory history;
+  private final RequestChecksums checksums;
   private final NavigableMap<Long, Bytes> pendingRequests = new TreeMap<>();
   private @Nullable ResumeToken token;
 
-  LegacyRelayState(HttpProducerTable producers, RequestHistory history) {
+  LegacyRelayState(HttpProducerTable producers, RequestChecksums checksums) {
     this.producers = producers;
-    this.history = history;
+    this.checksums = checksums;
   }
 
   void restoreSection(Bytes data) {
@@ -53,7 +53,7 @@ final class LegacyRelayState {
             (id, producer) -> {
               producers.restorePosition(
                   id, producer.boundaries().get(producer.boundaries().size() - 1));
-              history.restoreBoundaries(id, producer.boundaries());
+              checksums.restoreBoundaries(id, producer.boundaries());
             });
     section
         .requests()

@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 final class RelayBuffer {
   private final TaskContext context;
   private final HttpProducerTable producers;
-  private final RequestHistory history;
+  private final RequestChecksums checksums;
   private final StalePositionGuard guard;
   private final OpenRequests requests;
   private final RelayOutbox outbox;
@@ -30,7 +30,7 @@ final class RelayBuffer {
   RelayBuffer(
       TaskContext context,
       HttpProducerTable producers,
-      RequestHistory history,
+      RequestChecksums checksums,
       StalePositionGuard guard,
       OpenRequests requests,
       RelayOutbox outbox,
@@ -38,7 +38,7 @@ final class RelayBuffer {
     this.requests = requests;
     this.context = context;
     this.producers = producers;
-    this.history = history;
+    this.checksums = checksums;
     this.guard = guard;
     this.outbox = outbox;
     this.admission = admission;
@@ -70,7 +70,7 @@ final class RelayBuffer {
       if (request.isAbandoning()) {
         outbox.abandonRecords(request.producerId(), request.body().sequence());
       }
-      RequestHistory.Comparison comparison = compareRepeat(request, stored);
+      RequestChecksums.Comparison comparison = compareRepeat(request, stored);
       long nextSequence =
           requests
               .findMissingRecords(request.producerId())
@@ -84,7 +84,7 @@ final class RelayBuffer {
             () ->
                 call.awaitRecords(
                     request.producerId(), nextSequence, () -> respond(call, nextSequence)));
-      } else if (comparison == RequestHistory.Comparison.DIFFERENT) {
+      } else if (comparison == RequestChecksums.Comparison.DIFFERENT) {
         confirmPosition(
             request,
             call,
@@ -92,7 +92,7 @@ final class RelayBuffer {
             () ->
                 call.response.completeExceptionally(
                     createMismatchError(request, stored, nextSequence)));
-      } else if (comparison == RequestHistory.Comparison.UNKNOWN && !request.isReplay()) {
+      } else if (comparison == RequestChecksums.Comparison.UNKNOWN && !request.isReplay()) {
         confirmPosition(
             request,
             call,
@@ -114,11 +114,11 @@ final class RelayBuffer {
     }
   }
 
-  private RequestHistory.Comparison compareRepeat(RelayRequest request, StreamPosition stored) {
-    RequestHistory.Comparison comparison =
-        history.compareRepeat(request.producerId(), request.body(), stored);
-    return comparison == RequestHistory.Comparison.UNKNOWN
-        ? history.compareRepeat(
+  private RequestChecksums.Comparison compareRepeat(RelayRequest request, StreamPosition stored) {
+    RequestChecksums.Comparison comparison =
+        checksums.compareRepeat(request.producerId(), request.body(), stored);
+    return comparison == RequestChecksums.Comparison.UNKNOWN
+        ? checksums.compareRepeat(
             request.producerId(),
             request.body(),
             stored,
@@ -152,7 +152,7 @@ final class RelayBuffer {
               body.isContinuation());
       guard.addRequest(producerId, stored, added);
       producers.setPosition(
-          producerId, history.addRequest(producerId, body.sequence(), stored, added));
+          producerId, checksums.addRequest(producerId, body.sequence(), stored, added));
     }
     outbox.addRecords(producerId, records, stored.recordCount());
     call.flushIfBulk();

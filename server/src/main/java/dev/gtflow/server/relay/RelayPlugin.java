@@ -126,7 +126,7 @@ public final class RelayPlugin implements TaskPlugin {
       String sectionSuffix = definition.getRelaySectionSuffix(source.name());
       boolean reusesSections = definition.listSourcesWithReusedSections().contains(source.name());
       StalePositionGuard guard = new StalePositionGuard(reusesSections);
-      RequestHistory history = new RequestHistory();
+      RequestChecksums checksums = new RequestChecksums();
       HttpProducerTable producers =
           new HttpProducerTable(
               context,
@@ -134,9 +134,9 @@ public final class RelayPlugin implements TaskPlugin {
               settings,
               metrics,
               archiveMemory.createShare(),
-              history::listBoundaries,
+              checksums::listBoundaries,
               producerId -> {
-                history.removeProducer(producerId);
+                checksums.removeProducer(producerId);
                 guard.removeProducer(producerId);
               });
       KafkaStreamTable streams =
@@ -154,10 +154,10 @@ public final class RelayPlugin implements TaskPlugin {
               context,
               source,
               connection,
-              new LegacyRelayState(producers, history),
+              new LegacyRelayState(producers, checksums),
               requests,
               memory.createShare());
-      context.addParticipant("relay-history/" + sectionSuffix, history);
+      context.addParticipant("relay-history/" + sectionSuffix, checksums);
       if (reusesSections) {
         context.addParticipant("relay-own-requests/" + sectionSuffix, guard);
       }
@@ -170,7 +170,7 @@ public final class RelayPlugin implements TaskPlugin {
           source.name(),
           new SourceRelay(
               admission,
-              new RelayBuffer(context, producers, history, guard, requests, outbox, admission),
+              new RelayBuffer(context, producers, checksums, guard, requests, outbox, admission),
               new KafkaRelay(context, streams, requests, outbox, admission)));
     }
     HttpProducerTable.addComponent(context, tables);

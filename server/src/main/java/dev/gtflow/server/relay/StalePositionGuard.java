@@ -10,7 +10,7 @@ import dev.gtflow.runtime.checkpoint.CheckpointSection;
  * below format level 3 inherited its positions, so only later requests are known to be its own.
  */
 final class StalePositionGuard implements CheckpointParticipant {
-  private final RequestHistory ownRequests = new RequestHistory();
+  private final RequestChecksums ownRequests = new RequestChecksums();
   private final boolean isEnabled;
 
   /** Writes and detects nothing unless {@code isEnabled}. */

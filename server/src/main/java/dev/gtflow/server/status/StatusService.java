@@ -14,7 +14,7 @@ import dev.gtflow.protocol.admin.DiskUsage;
 import dev.gtflow.protocol.admin.GetStatus;
 import dev.gtflow.protocol.admin.JobSummary;
 import dev.gtflow.protocol.admin.SinkConsumer;
-import dev.gtflow.protocol.admin.StageHistory;
+import dev.gtflow.protocol.admin.StageSeries;
 import dev.gtflow.protocol.auth.Authenticator;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
@@ -50,7 +50,7 @@ public final class StatusService {
   private final StatusCollector collector;
   private final Supplier<List<ServerAddress>> knownServers;
   private final ToleranceCalculator tolerances;
-  private final HistoryService history;
+  private final StageSeriesService series;
   private CompletableFuture<ClusterStatus> latestStatus = CompletableFuture.completedFuture(null);
 
   /** {@code knownServers} does not depend on the metadata, which a starting node lacks. */
@@ -67,7 +67,7 @@ public final class StatusService {
     this.control = control;
     this.collector = collector;
     tolerances = new ToleranceCalculator(control, storage);
-    history = new HistoryService(services, collector, localTasks);
+    series = new StageSeriesService(services, collector, localTasks);
     services
         .metrics()
         .gauge(
@@ -123,8 +123,8 @@ public final class StatusService {
     return latestStatus;
   }
 
-  public CompletableFuture<List<StageHistory>> getHistory() {
-    return history.collectHistory();
+  public CompletableFuture<List<StageSeries>> getStageSeries() {
+    return series.collectSeries();
   }
 
   /** Returns the spelling of a constant in a status, such as {@code read-only}. */

@@ -9,7 +9,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.gtflow.protocol.admin.ClusterStatus.FailoverSummary;
 import dev.gtflow.protocol.admin.ClusterStatus.MovedTask;
-import dev.gtflow.protocol.admin.StageHistory;
+import dev.gtflow.protocol.admin.StageSeries;
 import dev.gtflow.protocol.admin.StageTotals;
 import dev.gtflow.protocol.auth.Authenticator;
 import dev.gtflow.protocol.env.MemoryBudget;
@@ -262,12 +262,12 @@ class DashboardTest {
     return "http://127.0.0.1:" + server.bind(new Peer("127.0.0.1", 0), acceptLoop);
   }
 
-  private StageHistory createHistory() {
+  private StageSeries createHistory() {
     long timeMillis = status.get("timeMillis").asLong() - Duration.ofMinutes(10).toMillis();
-    return new StageHistory(
+    return new StageSeries(
         AdminCluster.JOB,
         "sum",
-        List.of(new StageHistory.Point(timeMillis, 3, new StageTotals(12_300, 0, 0, 3))));
+        List.of(new StageSeries.Point(timeMillis, 3, new StageTotals(12_300, 0, 0, 3))));
   }
 
   private static HttpRoute createRoute(String path, Supplier<Object> body) {

@@ -107,7 +107,7 @@ final class TableMapping {
     // A later rename hides an exchange, whose confirmation must not become valid again.
     int lastExchange =
         Math.max(
-            FieldHistory.findLastExchange(fields, history),
+            FieldNames.findLastExchange(fields, history),
             Math.min(savedTarget.lastExchange(), history.steps().size()));
     TableTarget target = new TableTarget(identifyTarget(database, table), lastExchange);
     target.requireSameNames(savedTarget, previousTarget);
@@ -239,9 +239,9 @@ final class TableMapping {
     List<String> columnNames = new ArrayList<>();
     for (Schema.Field field : fields) {
       List<String> matches = findColumns(columns, field.name());
-      FieldHistory fieldHistory = FieldHistory.traceField(field.name(), history);
+      FieldNames fieldNames = FieldNames.traceField(field.name(), history);
       boolean hasFormerColumn = false;
-      for (String name : fieldHistory.names()) {
+      for (String name : fieldNames.names()) {
         List<String> formerColumns = findColumns(unusedColumns, name);
         hasFormerColumn |= !formerColumns.isEmpty();
         if (matches.isEmpty()) {
@@ -253,7 +253,7 @@ final class TableMapping {
             "table %s needs exactly one column for the field \"%s\", but has the columns %s"
                 .formatted(table, field.name(), columns));
       }
-      if (hasFormerColumn && !findColumns(fieldHistory.otherNames(), matches.get(0)).isEmpty()) {
+      if (hasFormerColumn && !findColumns(fieldNames.otherNames(), matches.get(0)).isEmpty()) {
         throw new ConnectorException(
             "column \"%s\" of table %s may hold another field than the renamed field \"%s\""
                     .formatted(matches.get(0), table, field.name())

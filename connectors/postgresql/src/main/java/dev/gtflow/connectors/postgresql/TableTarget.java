@@ -9,8 +9,8 @@ import java.util.regex.Pattern;
  * The target of a saved position.
  *
  * @param table the result of {@link TableMapping#TARGET_QUERY}; empty if it is unknown
- * @param lastExchange the {@linkplain FieldHistory#findLastExchange exchange of field names} that
- *     the table's columns reflect
+ * @param lastExchange the {@linkplain FieldNames#findLastExchange exchange of field names} that the
+ *     table's columns reflect
  */
 record TableTarget(String table, int lastExchange) {
   private static final Pattern EXCHANGE_SUFFIX = Pattern.compile("@(\\d+)$");

@@ -9,7 +9,7 @@ import java.time.Duration;
  * time. Without this, one timestamp in the future would make every later record late. See
  * journal/type-rules.md.
  */
-final class EventTimeHistory {
+final class LatenessCheck {
   private enum Field {
     /** The start of the window before the open one, or the least long. */
     PREVIOUS_START_MILLIS,
@@ -27,7 +27,7 @@ final class EventTimeHistory {
 
   private final RowState<Field> row;
 
-  EventTimeHistory(KeyedContext<?> context) {
+  LatenessCheck(KeyedContext<?> context) {
     row = context.getRowState("history", Field.class);
   }
 

@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.gtflow.protocol.admin.StageHistory;
-import dev.gtflow.protocol.admin.StageHistory.Point;
 import dev.gtflow.protocol.admin.StageLoad;
+import dev.gtflow.protocol.admin.StageSeries;
+import dev.gtflow.protocol.admin.StageSeries.Point;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskGroup;
@@ -31,19 +31,19 @@ import java.util.function.Supplier;
  * Keeps the last 15 minutes of this node's stages, and adds up those of all nodes on request. It
  * sends nothing unless it is asked, so a node's part is lost with its process. Main loop only.
  */
-final class HistoryService {
+final class StageSeriesService {
   static final long INTERVAL_MILLIS = 5_000;
   private static final long RETENTION_MILLIS = MINUTES.toMillis(15);
   private static final long NODE_TIMEOUT_NANOS = SECONDS.toNanos(2);
   private static final long RELAY_TIMEOUT_NANOS = 2 * NODE_TIMEOUT_NANOS;
 
-  /** Asks for the sum of these nodes' histories. */
+  /** Asks for the sum of these nodes' series. */
   @MessageType(id = 538)
-  record GetHistory(List<String> nodeIds) implements Message {}
+  record GetSeries(List<String> nodeIds) implements Message {}
 
-  record Histories(List<StageHistory> stages) {}
+  record SeriesList(List<StageSeries> stages) {}
 
-  /** A job that is deleted and deployed again has another id, and starts without a history. */
+  /** A job that is deleted and deployed again has another id, and starts with empty series. */
   private record StageId(long jobId, String stageName) {}
 
   private final NodeServices services;
@@ -51,10 +51,10 @@ final class HistoryService {
   private final StatusCollector collector;
   private final Supplier<List<TaskStatus>> localTasks;
   private final Map<StageId, NavigableMap<Long, Point>> pointsByStage = new LinkedHashMap<>();
-  private CompletableFuture<List<StageHistory>> latest =
+  private CompletableFuture<List<StageSeries>> latest =
       CompletableFuture.completedFuture(List.of());
 
-  HistoryService(
+  StageSeriesService(
       NodeServices services, StatusCollector collector, Supplier<List<TaskStatus>> localTasks) {
     this.services = services;
     this.collector = collector;
@@ -62,42 +62,42 @@ final class HistoryService {
     cluster = services.cluster();
     services
         .messenger()
-        .serve(GetHistory.class, Permission.NODE, (peer, request) -> handleRequest(request));
+        .serve(GetSeries.class, Permission.NODE, (peer, request) -> handleRequest(request));
     services.getMainLoop().schedule(MILLISECONDS.toNanos(INTERVAL_MILLIS), this::scheduleSample);
   }
 
   /** Concurrent callers share one round of requests. Omits the nodes that do not answer. */
-  CompletableFuture<List<StageHistory>> collectHistory() {
+  CompletableFuture<List<StageSeries>> collectSeries() {
     if (latest.isDone()) {
       latest =
-          sumHistories(
+          sumSeries(
                   collector.listRelayGroups(cluster.getNodes()).stream()
                       .map(group -> callRelay(group, collector.listRelays(group)))
                       .toList())
-              .thenApply(Histories::stages);
+              .thenApply(SeriesList::stages);
     }
     return latest;
   }
 
   /** Tries a second relay only after the first, since equal replies must not be added. */
-  private CompletableFuture<Histories> callRelay(List<NodeInfo> group, List<Peer> relays) {
+  private CompletableFuture<SeriesList> callRelay(List<NodeInfo> group, List<Peer> relays) {
     return callNode(relays.get(0), group, RELAY_TIMEOUT_NANOS)
         .exceptionallyCompose(
             failure -> callNode(relays.get(1 % relays.size()), group, RELAY_TIMEOUT_NANOS));
   }
 
-  private CompletableFuture<Histories> callNode(
+  private CompletableFuture<SeriesList> callNode(
       Peer peer, List<NodeInfo> nodes, long timeoutNanos) {
-    GetHistory request = new GetHistory(nodes.stream().map(NodeInfo::id).toList());
-    return services.messenger().call(peer, request, Histories.class, timeoutNanos);
+    GetSeries request = new GetSeries(nodes.stream().map(NodeInfo::id).toList());
+    return services.messenger().call(peer, request, SeriesList.class, timeoutNanos);
   }
 
-  private CompletableFuture<Histories> handleRequest(GetHistory request) {
+  private CompletableFuture<SeriesList> handleRequest(GetSeries request) {
     if (request.nodeIds().equals(List.of(cluster.getLocalNodeId()))) {
-      return CompletableFuture.completedFuture(getLocalHistories());
+      return CompletableFuture.completedFuture(getLocalSeries());
     }
     // A single other node's request came to a wrong address, and forwarding it could loop.
-    return sumHistories(
+    return sumSeries(
         request.nodeIds().stream()
             .filter(nodeId -> request.nodeIds().size() > 1)
             .flatMap(nodeId -> cluster.findNode(nodeId).stream())
@@ -105,23 +105,23 @@ final class HistoryService {
             .toList());
   }
 
-  private Histories getLocalHistories() {
-    List<StageHistory> stages = new ArrayList<>();
+  private SeriesList getLocalSeries() {
+    List<StageSeries> stages = new ArrayList<>();
     pointsByStage.forEach(
         (id, points) ->
             cluster
                 .findJob(id.jobId())
                 .map(
                     job ->
-                        new StageHistory(job.name(), id.stageName(), List.copyOf(points.values())))
+                        new StageSeries(job.name(), id.stageName(), List.copyOf(points.values())))
                 .ifPresent(stages::add));
-    return new Histories(stages);
+    return new SeriesList(stages);
   }
 
-  private static CompletableFuture<Histories> sumHistories(
-      List<CompletableFuture<Histories>> parts) {
+  private static CompletableFuture<SeriesList> sumSeries(
+      List<CompletableFuture<SeriesList>> parts) {
     Map<List<String>, NavigableMap<Long, Point>> sums = new LinkedHashMap<>();
-    Consumer<StageHistory> addStage =
+    Consumer<StageSeries> addStage =
         stage -> {
           NavigableMap<Long, Point> points =
               sums.computeIfAbsent(List.of(stage.job(), stage.stage()), unused -> new TreeMap<>());
@@ -129,15 +129,15 @@ final class HistoryService {
         };
     return CompletableFuture.allOf(
             parts.stream()
-                .map(part -> part.thenAccept(histories -> histories.stages().forEach(addStage)))
+                .map(part -> part.thenAccept(series -> series.stages().forEach(addStage)))
                 .toArray(CompletableFuture<?>[]::new))
         .handle(
             (done, failure) ->
-                new Histories(
+                new SeriesList(
                     sums.entrySet().stream()
                         .map(
                             sum ->
-                                new StageHistory(
+                                new StageSeries(
                                     sum.getKey().get(0),
                                     sum.getKey().get(1),
                                     List.copyOf(sum.getValue().values())))

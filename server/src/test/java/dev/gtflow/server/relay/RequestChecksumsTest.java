@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireWriter;
-import dev.gtflow.server.relay.RequestHistory.Comparison;
+import dev.gtflow.server.relay.RequestChecksums.Comparison;
 import dev.gtflow.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,8 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class RequestHistoryTest {
-  private RequestHistory history = new RequestHistory();
+class RequestChecksumsTest {
+  private RequestChecksums history = new RequestChecksums();
   private final Map<String, StreamPosition> positions = new HashMap<>();
 
   @ParameterizedTest
@@ -29,7 +29,7 @@ class RequestHistoryTest {
       history.beginSnapshot();
     }
     Bytes section = Bytes.concatenate(history.writeSection().parts());
-    history = new RequestHistory();
+    history = new RequestChecksums();
     history.restoreSection(section);
 
     for (int start = 0; start < 12; start++) {
@@ -67,7 +67,7 @@ class RequestHistoryTest {
     assertThat(compareRecords("bulk7", 100_001, 100_003, -1)).isEqualTo(Comparison.EQUAL);
     history.beginSnapshot();
     assertThat(Bytes.concatenate(history.writeSection().parts()).length())
-        .isLessThan(5 * RequestHistory.MAX_HASH_COUNT);
+        .isLessThan(5 * RequestChecksums.MAX_HASH_COUNT);
   }
 
   @Test
@@ -79,7 +79,7 @@ class RequestHistoryTest {
     addRecords("a", 10);
     history.beginSnapshot();
     Bytes section = Bytes.concatenate(history.writeSection().parts());
-    history = new RequestHistory();
+    history = new RequestChecksums();
     history.restoreSection(section);
 
     addRecords("bulk4", 120_000);

@@ -20,7 +20,7 @@ import java.util.TreeMap;
  * timers do not count. Time counts only once a poll has shown it to be uninterrupted, so all time
  * after the last checkpointed poll of an earlier epoch is an interruption.
  */
-final class InterruptionHistory {
+final class InputInterruptions {
   private static final int MAX_INTERVAL_COUNT = 64;
 
   /** The time between polls, and between checkpoints of their result. */
@@ -45,7 +45,7 @@ final class InterruptionHistory {
   private long storedUntilMillis;
   private boolean hasStoredEntries;
 
-  InterruptionHistory(KeyedStore store, String taskName) {
+  InputInterruptions(KeyedStore store, String taskName) {
     this.taskName = taskName;
     this.store = store;
     entries = store.getInternalColumns().createSharedEntries("#interruptions");

@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  * A repeat can be verified if the running checksum is known at both of its ends. That is so at the
  * boundaries of each producer's last requests, and after every record of the most recent ones.
  */
-final class RequestHistory implements CheckpointParticipant {
+final class RequestChecksums implements CheckpointParticipant {
   static final int MIN_REQUESTS_PER_PRODUCER = 8;
   static final int MAX_REQUESTS_PER_PRODUCER = 256;
   static final int MAX_HASHES_PER_PRODUCER = 128 << 10;
@@ -86,7 +86,7 @@ final class RequestHistory implements CheckpointParticipant {
 
   record Section(int formatVersion, boolean isSnapshot, List<String> removedIds, List<Row> rows) {}
 
-  private static final class ProducerHistory {
+  private static final class ProducerRows {
     /** Oldest first, like {@link #hashedRows}, which follow these. */
     final Deque<Row> unhashedRows = new ArrayDeque<>(1);
 
@@ -111,7 +111,7 @@ final class RequestHistory implements CheckpointParticipant {
     }
   }
 
-  private final Map<String, ProducerHistory> producers = new LinkedHashMap<>();
+  private final Map<String, ProducerRows> producers = new LinkedHashMap<>();
 
   /** Oldest first. */
   private final Map<RowKey, Row> hashedRowsByAge = new LinkedHashMap<>();
@@ -210,8 +210,7 @@ final class RequestHistory implements CheckpointParticipant {
 
   /** Returns the positions at both ends of a producer's last requests. */
   Set<StreamPosition> listBoundaries(String producerId) {
-    List<Row> rows =
-        producers.getOrDefault(producerId, new ProducerHistory()).streamRows().toList();
+    List<Row> rows = producers.getOrDefault(producerId, new ProducerRows()).streamRows().toList();
     Set<StreamPosition> boundaries = new LinkedHashSet<>();
     int requestCount = 0;
     for (int index = rows.size() - 1;
@@ -230,9 +229,9 @@ final class RequestHistory implements CheckpointParticipant {
 
   /** Returns whether a retained request of the producer began at or before {@code sequence}. */
   boolean coversSequence(String producerId, long sequence) {
-    ProducerHistory history = producers.get(producerId);
-    return history != null
-        && history.streamRows().anyMatch(row -> row.start().recordCount() <= sequence);
+    ProducerRows producer = producers.get(producerId);
+    return producer != null
+        && producer.streamRows().anyMatch(row -> row.start().recordCount() <= sequence);
   }
 
   void removeProducer(String producerId) {
@@ -240,7 +239,7 @@ final class RequestHistory implements CheckpointParticipant {
     removedIds.add(producerId);
   }
 
-  /** Sets a producer's history from format 1 of the relay's section, which had no other. */
+  /** Sets a producer's rows from format 1 of the relay's section, which had no other. */
   void restoreBoundaries(String producerId, List<StreamPosition> boundaries) {
     removeRows(producerId);
     for (int index = 1; index < boundaries.size(); index++) {
@@ -273,7 +272,7 @@ final class RequestHistory implements CheckpointParticipant {
   public void restoreSection(Bytes data) {
     Section section = FORMAT.decode(data);
     FormatVersions.requireVersion(
-        "an HTTP request history", section.formatVersion(), FORMAT_VERSION);
+        "a section of HTTP request checksums", section.formatVersion(), FORMAT_VERSION);
     (section.isSnapshot() ? List.copyOf(producers.keySet()) : section.removedIds())
         .forEach(this::removeRows);
     for (Row row : section.rows()) {
@@ -292,11 +291,11 @@ final class RequestHistory implements CheckpointParticipant {
   }
 
   /**
-   * Lists rows with hashes by age, which is the order in which a restored history discards them.
+   * Lists rows with hashes by age, which is the order in which a restored instance discards them.
    */
   private List<Row> listRows() {
     return Stream.concat(
-            producers.values().stream().flatMap(history -> history.unhashedRows.stream()),
+            producers.values().stream().flatMap(producer -> producer.unhashedRows.stream()),
             hashedRowsByAge.values().stream())
         .toList();
   }
@@ -306,7 +305,7 @@ final class RequestHistory implements CheckpointParticipant {
       String producerId, long startCount, long endCount, List<StreamPosition> otherPositions) {
     Stream<StreamPosition> rowPositions =
         producers
-            .getOrDefault(producerId, new ProducerHistory())
+            .getOrDefault(producerId, new ProducerRows())
             .streamRows()
             .flatMap(
                 row ->
@@ -322,29 +321,28 @@ final class RequestHistory implements CheckpointParticipant {
   /** Adds the start of {@code request} to {@code known} if an earlier replay leads there. */
   private void continueReplay(
       String producerId, NumberedRecords request, List<StreamPosition> known) {
-    ProducerHistory history =
-        producers.computeIfAbsent(producerId, unused -> new ProducerHistory());
+    ProducerRows producer = producers.computeIfAbsent(producerId, unused -> new ProducerRows());
     Optional<StreamPosition> start =
-        Stream.concat(known.stream(), history.replayedPositions.stream())
+        Stream.concat(known.stream(), producer.replayedPositions.stream())
             .filter(position -> position.recordCount() == request.sequence())
             .findFirst();
     if (start.isPresent()) {
       known.add(0, start.get());
-      history.replayedPositions =
+      producer.replayedPositions =
           List.of(start.get(), start.get().advance(request.records(), request.recordCount()));
     }
   }
 
   private void addRow(Row row) {
-    ProducerHistory history =
-        producers.computeIfAbsent(row.producerId(), unused -> new ProducerHistory());
-    history.hashedRows.add(row);
-    history.hashCost += row.computeCost();
+    ProducerRows producer =
+        producers.computeIfAbsent(row.producerId(), unused -> new ProducerRows());
+    producer.hashedRows.add(row);
+    producer.hashCost += row.computeCost();
     hashCost += row.computeCost();
     hashedRowsByAge.put(new RowKey(row), row);
-    while (history.hashCost > MAX_HASHES_PER_PRODUCER
-        || history.hashedRows.size() > MAX_REQUESTS_PER_PRODUCER) {
-      discardOldestHashes(history);
+    while (producer.hashCost > MAX_HASHES_PER_PRODUCER
+        || producer.hashedRows.size() > MAX_REQUESTS_PER_PRODUCER) {
+      discardOldestHashes(producer);
     }
     while (hashCost > MAX_HASH_COUNT) {
       discardOldestHashes(
@@ -352,23 +350,23 @@ final class RequestHistory implements CheckpointParticipant {
     }
   }
 
-  private void discardOldestHashes(ProducerHistory history) {
-    Row row = history.hashedRows.remove();
-    history.hashCost -= row.computeCost();
+  private void discardOldestHashes(ProducerRows producer) {
+    Row row = producer.hashedRows.remove();
+    producer.hashCost -= row.computeCost();
     hashCost -= row.computeCost();
     hashedRowsByAge.remove(new RowKey(row));
-    history.unhashedRows.add(row.withHashes(Bytes.EMPTY));
-    history.unhashedRequestCount += row.isContinuation() ? 0 : 1;
-    while (history.unhashedRequestCount > MIN_REQUESTS_PER_PRODUCER
-        || history.unhashedRows.size() > MAX_REQUESTS_PER_PRODUCER) {
-      history.unhashedRequestCount -= history.unhashedRows.remove().isContinuation() ? 0 : 1;
+    producer.unhashedRows.add(row.withHashes(Bytes.EMPTY));
+    producer.unhashedRequestCount += row.isContinuation() ? 0 : 1;
+    while (producer.unhashedRequestCount > MIN_REQUESTS_PER_PRODUCER
+        || producer.unhashedRows.size() > MAX_REQUESTS_PER_PRODUCER) {
+      producer.unhashedRequestCount -= producer.unhashedRows.remove().isContinuation() ? 0 : 1;
     }
   }
 
   private void removeRows(String producerId) {
-    ProducerHistory history = producers.remove(producerId);
-    while (history != null && !history.hashedRows.isEmpty()) {
-      discardOldestHashes(history);
+    ProducerRows producer = producers.remove(producerId);
+    while (producer != null && !producer.hashedRows.isEmpty()) {
+      discardOldestHashes(producer);
     }
   }
 }

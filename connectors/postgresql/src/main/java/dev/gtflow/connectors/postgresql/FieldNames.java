@@ -18,8 +18,8 @@ import java.util.stream.Stream;
  * @param names the field's name in each schema, the current one first
  * @param otherNames the names of all other fields in earlier schemas
  */
-record FieldHistory(List<String> names, Set<String> otherNames) {
-  static FieldHistory traceField(String currentName, SchemaHistory history) {
+record FieldNames(List<String> names, Set<String> otherNames) {
+  static FieldNames traceField(String currentName, SchemaHistory history) {
     List<String> names = new ArrayList<>(List.of(currentName));
     Set<String> otherNames = new HashSet<>();
     String name = currentName;
@@ -34,7 +34,7 @@ record FieldHistory(List<String> names, Set<String> otherNames) {
         }
       }
     }
-    return new FieldHistory(names, otherNames);
+    return new FieldNames(names, otherNames);
   }
 
   /**
