@@ -32,7 +32,6 @@ Seeds are for `simulation/simulate SEED` on commit c40b76b4, where 698 of 700 se
 
 | Finding | Evidence |
 |---|---|
-| A missing `cluster.crt` is reported as a file without valid certificates; `cluster stop` can return about 3 s before its processes have left | An independent trial of scoped tokens |
 | No test fails if a failover ignores the relays that its own commit chooses | Its author's mutation |
 
 ## Since chained jobs, groups and the Kafka port

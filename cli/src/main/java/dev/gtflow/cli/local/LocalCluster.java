@@ -10,13 +10,16 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * A cluster of node processes on loopback. All its state is in one directory, so any later process
@@ -186,13 +189,22 @@ public final class LocalCluster implements AutoCloseable {
 
   private void endProcesses(List<LocalNode> selection, Consumer<ProcessHandle> signalSender)
       throws IOException {
-    List<ProcessHandle> processes =
-        selection.stream().flatMap(node -> findProcess(node).stream()).toList();
-    processes.forEach(signalSender);
+    findProcesses(selection).values().forEach(signalSender);
+    waitForNodes(selection, node -> findProcess(node).isEmpty());
+  }
+
+  private Map<LocalNode, ProcessHandle> findProcesses(List<LocalNode> selection) {
+    Map<LocalNode, ProcessHandle> processes = new LinkedHashMap<>();
+    selection.forEach(node -> findProcess(node).ifPresent(process -> processes.put(node, process)));
+    return processes;
+  }
+
+  private static void waitForNodes(Collection<LocalNode> selection, Predicate<LocalNode> hasExited)
+      throws IOException {
     long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
     try {
       for (LocalNode node : selection) {
-        if (!createLauncher(node).waitUntilStopped(deadlineNanos)) {
+        if (!NodeLauncher.waitUntil(() -> hasExited.test(node), deadlineNanos)) {
           throw new IOException(
               node.id() + " still runs " + STOP_TIMEOUT.toSeconds() + " s after the signal");
         }
@@ -213,10 +225,15 @@ public final class LocalCluster implements AutoCloseable {
 
   /**
    * Stops every node. Everything acknowledged is already on disk and no node remains to take over
-   * tasks, so SIGKILL loses nothing; it also ends paused nodes.
+   * tasks, so SIGKILL loses nothing; it also ends paused nodes. When it returns, the nodes' ports
+   * and directories are free.
    */
   public void stop() throws IOException {
-    killNodes(nodes);
+    Map<LocalNode, ProcessHandle> processes = findProcesses(nodes);
+    processes.values().forEach(ProcessHandle::destroyForcibly);
+    waitForNodes(
+        processes.keySet(),
+        node -> NodeLauncher.hasReleasedResources(Objects.requireNonNull(processes.get(node))));
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** Starts the process of one node, and finds it again through its pid file. */
 final class NodeLauncher {
@@ -103,15 +104,34 @@ final class NodeLauncher {
     }
   }
 
-  /** Returns whether the process exited before the deadline. */
-  boolean waitUntilStopped(long deadlineNanos) throws InterruptedException {
-    while (findProcess().isPresent()) {
+  /** Returns whether {@code condition} held before the deadline. */
+  static boolean waitUntil(BooleanSupplier condition, long deadlineNanos)
+      throws InterruptedException {
+    while (!condition.getAsBoolean()) {
       if (System.nanoTime() - deadlineNanos > 0) {
         return false;
       }
       Thread.sleep(POLL_INTERVAL_MILLIS);
     }
     return true;
+  }
+
+  /**
+   * A killed process holds its ports and file locks until its last thread exits, which can be
+   * seconds after {@link #findProcess} stops finding it. It then counts as alive until its parent
+   * reaps it, which process 1 of a container may never do.
+   */
+  static boolean hasReleasedResources(ProcessHandle process) {
+    if (!process.isAlive()) {
+      return true;
+    }
+    try {
+      String status = Files.readString(Path.of("/proc/" + process.pid() + "/status"));
+      return status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n");
+    } catch (IOException e) {
+      // The process was reaped after isAlive, so the next call returns true.
+      return false;
+    }
   }
 
   private String getReadyFileOption() {

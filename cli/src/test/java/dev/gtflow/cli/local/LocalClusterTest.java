@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gtflow.client.ClientConfig;
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.protocol.admin.ChangeNode;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,6 +59,25 @@ class LocalClusterTest {
 
       assertThat(cluster.getNodes().subList(0, 3))
           .allMatch(node -> cluster.findProcess(node).isPresent());
+    }
+  }
+
+  /** The kernel takes some time to free the pages of the touched heap. */
+  @Test
+  void stopWaitsForTheLastThreadOfEachNode(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.create(
+            directory,
+            ClusterLayout.withFreePorts(1, 1),
+            Map.of(LocalCluster.JVM_OPTIONS, "-Xms1g -Xmx1g -XX:+AlwaysPreTouch"))) {
+      cluster.start();
+      long pid = cluster.findProcess(cluster.getNodes().get(0)).orElseThrow().pid();
+
+      cluster.stop();
+
+      // A zombie still lists its first thread, and a reaped process has no directory.
+      String[] threadIds = new File("/proc/" + pid + "/task").list();
+      assertThat(threadIds == null ? 0 : threadIds.length).isLessThanOrEqualTo(1);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.gtflow.cli.setup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.protocol.net.DisconnectCause;
 import dev.gtflow.protocol.net.Message;
@@ -12,10 +13,13 @@ import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.system.SystemEnvironment;
 import dev.gtflow.protocol.transport.NetworkSettings;
 import dev.gtflow.protocol.transport.TlsSettings;
+import io.netty.handler.ssl.ClientAuth;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +51,25 @@ class TlsFailureTest {
     certificate = directory.resolve("certificate.pem");
     key = directory.resolve("key.pem");
     ClusterCertificate.generate(certificate, key, List.of(LOOPBACK.getHostAddress()));
+  }
+
+  @Test
+  void namesAMissingCertificateFile() throws IOException {
+    Files.delete(certificate);
+
+    assertThatThrownBy(this::createClient)
+        .isInstanceOf(NoSuchFileException.class)
+        .hasMessage(certificate.toString());
+  }
+
+  @Test
+  void namesAMissingKeyFile() throws IOException {
+    Files.delete(key);
+    TlsSettings settings = new TlsSettings(certificate, certificate, key);
+
+    assertThatThrownBy(() -> settings.createServerContext(ClientAuth.NONE))
+        .isInstanceOf(NoSuchFileException.class)
+        .hasMessage(key.toString());
   }
 
   @Test

@@ -3,7 +3,9 @@ package dev.gtflow.protocol.transport;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.AccessMode;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -26,19 +28,25 @@ public record TlsSettings(
       throw new IllegalArgumentException("a node needs a TLS certificate file and a key file");
     }
     return buildContext(
-        SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
+        SslContextBuilder.forServer(toReadableFile(certificateFile), toReadableFile(keyFile))
             .clientAuth(clientAuth));
   }
 
   SslContext createClientContext() throws IOException {
     SslContextBuilder builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm(null);
     if (certificateFile != null && keyFile != null) {
-      builder.keyManager(certificateFile.toFile(), keyFile.toFile());
+      builder.keyManager(toReadableFile(certificateFile), toReadableFile(keyFile));
     }
     return buildContext(builder);
   }
 
   private SslContext buildContext(SslContextBuilder builder) throws IOException {
-    return builder.trustManager(authorityFile.toFile()).protocols("TLSv1.3").build();
+    return builder.trustManager(toReadableFile(authorityFile)).protocols("TLSv1.3").build();
+  }
+
+  /** Netty reports a missing or unreadable file as one with invalid content. */
+  private static File toReadableFile(Path file) throws IOException {
+    file.getFileSystem().provider().checkAccess(file, AccessMode.READ);
+    return file.toFile();
   }
 }
