@@ -21,10 +21,26 @@ Every record has one hash within its partition's range. Tasks are at different o
 |---|---|
 | Its block has hashes | The stored one, which no change of the consumer's code affects |
 | Otherwise, for a source without a key | A function of its offset |
+| Otherwise, for a source's unchanged line | That of its key field |
 | Otherwise: blocks of earlier releases, unfused sinks, keys that only a producer knew | The consumer's key selector. A failure or a foreign key goes to the task with the partition's first hash, whose keyed stage reports it |
 
 Giving all of the last kind to one task would lose a key's order at each split of the sink. Reading all partitions in every task would accept a sink with another partition count than its keyed stage,
 but multiplies the traffic, so such a link is rejected.
+
+### A new key selector
+
+While task B has passed records that task A has not, another selector can give one of them to B, which has skipped it, or to A after B has processed it.
+
+| Option | Verdict |
+|---|---|
+| Drain to a common offset | Not built. A reader takes its partitions in any order, and a suspended task cannot drain |
+| Run both selectors on the records between the offsets | Not built. They may be hours of backlog, and change until the sources pause |
+| Refuse only with `--keys-unchanged` or `--allow-regrouping` | A stage without state passes without either, and so does a change of unsampled keys |
+| Refuse any new code while such records exist | Chosen. Each task stores how far it has used the selector in each partition (`SelectorEnd`). `SelectorGuard` compares that with all cursors after the new tasks have restored, when neither can move |
+
+The fix of a suspended task must remain possible, so two options together override the refusal. `--allow-data-loss` alone may have been passed for a removed field.
+
+Records from when the sink had another key are in no order by the new one, so reading them would break the source's type. They still suspend the consumer, whose error now names that cause.
 
 ## The block format
 
@@ -81,7 +97,7 @@ and a cache of 2 MB instead of 8 MB gained little. The runs were repeated, but d
 
 1. Fetch a shared partition once for each node. Each task still gets all of its compressed blocks, and one that falls behind the cache decompresses them again.
 2. Let idle timers wait for the upstream job's own backlog.
-3. An upgrade that changes the key selector while the tasks are at different offsets of records without hashes can lose or repeat some. It needs `--keys-unchanged` or `--allow-regrouping`, and should first align the cursors.
+3. Align the cursors before an upgrade, instead of refusing it, and refuse at the deploy a sink that still has records of another key.
 4. Let a consumer start at the end or at a time, which would also continue one whose upstream job was restored.
 5. Orders of two keys, and sinks with another partition count than their keyed stage, can be read only as unordered.
 6. A `status` and a `flush` probe every finished partition of the sink.

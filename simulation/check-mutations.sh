@@ -277,7 +277,7 @@ check_mutation chained_child_forgets_cursor SourcePositions \
 check_mutation chained_join_ignores_positions RangeCursors \
   '&& !isEqual' '&& false'
 check_mutation chained_key_selector_is_ignored RecordSelector \
-  'return source.key().isEmpty()' 'return true'
+  'computeKeyHash(record, fetched.range())' 'fetched.spreadRecord(index)'
 check_mutation chained_mark_of_fastest_partition JobReader \
   '.min()' '.max()'
 check_mutation chained_mark_needs_a_record SinkPartition \

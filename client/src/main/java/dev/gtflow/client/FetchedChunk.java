@@ -31,6 +31,11 @@ public record FetchedChunk(
     return KeySelection.spreadOffset(range, chunk.firstOffset() + index);
   }
 
+  /** Returns a hash within {@code range} for each record, by what is stored with it. */
+  public int[] computeStoredHashes() {
+    return KeySelection.computeHashes(range, chunk);
+  }
+
   /** Returns the reader's position after the first {@code recordCount} records, at least one. */
   public Cursor createCursorAfter(int recordCount) {
     long offset = chunk.firstOffset() + recordCount;

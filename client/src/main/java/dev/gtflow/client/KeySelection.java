@@ -75,7 +75,7 @@ record KeySelection(RangeTable<Boolean> selectedHashes, RangeTable<Integer> star
     return foreign;
   }
 
-  private static int[] computeHashes(HashRange range, EncodedChunk chunk) {
+  static int[] computeHashes(HashRange range, EncodedChunk chunk) {
     RecordAttributes attributes = chunk.attributes();
     IntUnaryOperator hashGetter =
         switch (attributes.kind()) {

@@ -69,7 +69,8 @@ class SourceTypeCheckerTest {
             true,
             false,
             List.of(),
-            0);
+            0,
+            false);
     var change =
         new Reconfiguration(
             1,

@@ -53,7 +53,6 @@ import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
-import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -395,22 +394,28 @@ class ChainedClusterTest {
     RangeTestJob.assertCounts(read(DOWN, ReaderOptions.TO_END.withCursor(cursor)).records(), 1, 1);
   }
 
-  /** Counts each key's records, from producers or from the job that a parameter names. */
   @Test
-  @KnownIssue(
-      title = "A consumer is suspended by records from when its sink had another key",
-      failurePattern = "does not belong to partition")
-  void readsRecordsFromWhenTheSinkHadAnotherKey() {
+  void namesTheRemediesForRecordsFromWhenTheSinkHadAnotherKey() {
     await(admin.deployJob(UP, JAR, createOptions(Map.of("hasOtherKey", "true"), 2, Map.of())));
     sendLines();
     await(upgrade(UP, Map.of("hasOtherKey", "false")));
+    Cursor formerEnd = read(UP).cursor();
+    sendLines();
 
+    await(
+        admin
+            .deployJob(DOWN, JAR, createOptions(CONSUMER, 3, Map.of()))
+            .exceptionally(suspension -> null));
+    assertSuspended("had another key or no order when the record was written, so trim");
+
+    await(admin.changeJob(DOWN, ChangeJob.Action.DELETE));
+    await(trimSink(formerEnd));
     await(admin.deployJob(DOWN, JAR, createOptions(CONSUMER, 3, Map.of())));
     await(admin.flushJob(DOWN, TIMEOUT));
-
     RangeTestJob.assertCounts(read(DOWN).records(), 1, 1);
   }
 
+  /** Counts each key's records, from producers or from the job that a parameter names. */
   private void defineJob(Pipeline pipeline, JobParameters parameters) {
     if (parameters.getBoolean("hasOtherKey", false)) {
       Key<String> otherKey = Key.ofString("other");

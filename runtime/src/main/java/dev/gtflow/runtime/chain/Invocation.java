@@ -7,6 +7,7 @@ import dev.gtflow.api.codec.Encodings;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.codec.Utf8;
+import dev.gtflow.api.internal.graph.SinkLink;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.range.RangeMap;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** What the stages of a chain share while one input record, timer or resumption passes through. */
 final class Invocation {
   private static final int STEPS_PER_YIELD = 256;
+  private static final String SELECTOR_RULE =
+      "a key selector must return the key by which its input was partitioned";
 
   final KeyedStore store;
   final HashRange hashRange;
@@ -59,6 +62,7 @@ final class Invocation {
   private final List<BufferedEmitter> bufferedInputs = new ArrayList<>();
   private @Nullable StageFailure failure;
   private int stepCount;
+  private String foreignKeyRule = SELECTOR_RULE;
 
   /** The index of the active key if it is {@link #markKeyObsolete obsolete}, or -1. */
   private int obsoleteKeyIndex = -1;
@@ -229,13 +233,24 @@ final class Invocation {
         Partitioner.computeRoutingHash(
             encodedKey.getArray(), encodedKey.getOffset(), encodedKey.getLength());
     if (!hashRange.containsHash(routingHash)) {
-      throw createForeignKeyException(key, partition);
+      throw createForeignKeyException(key, partition, foreignKeyRule);
     }
   }
 
+  /** Names another cause of foreign keys in a chain that reads the keyed records of a sink. */
+  void addSinkLink(SinkLink link) {
+    foreignKeyRule =
+        "either %s had another key or no order when the record was written, so trim such records before you deploy this job, or pass them as dead letters; or else %s"
+            .formatted(link, foreignKeyRule);
+  }
+
   static IllegalStateException createForeignKeyException(@Nullable Object key, int partition) {
+    return createForeignKeyException(key, partition, SELECTOR_RULE);
+  }
+
+  private static IllegalStateException createForeignKeyException(
+      @Nullable Object key, int partition, String rule) {
     return new IllegalStateException(
-        "key %s does not belong to partition %d; a key selector must return the key by which its input was partitioned"
-            .formatted(key, partition));
+        "key %s does not belong to partition %d; %s".formatted(key, partition, rule));
   }
 }

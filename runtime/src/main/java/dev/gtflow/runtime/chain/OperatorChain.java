@@ -106,6 +106,10 @@ public final class OperatorChain {
     chain = plan.findChain(groupId).orElseThrow();
     RangeMap ownMap = environment.getRangeMap(chain);
     invocation = new Invocation(store, partition, ownMap, environment.createProfiler(chain));
+    chain.getSources().stream()
+        .filter(source -> source.key().isPresent())
+        .flatMap(source -> source.keyRule().link().stream())
+        .forEach(invocation::addSinkLink);
     rangeIndex = new RangeLookup(ownMap).selectIndex((int) invocation.hashRange.start());
     sinks = new ChainSinks(plan, job, environment, invocation);
     dependencies = new StageDependencies(chain);

@@ -9,6 +9,7 @@ import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.runtime.chain.StageFailure;
 import dev.gtflow.runtime.spec.JobDefinitions;
+import dev.gtflow.server.upstream.SelectorGuard;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -122,7 +123,16 @@ final class ReconfigurationDriver {
                   .map(refusal -> new RequestException(AdminErrors.JOB_REJECTED, refusal))
                   .orElse(failure);
             })
-        .thenCompose(restored -> steps.commitChange(job));
+        .thenCompose(restored -> checkSelectors(job))
+        .thenCompose(checked -> steps.commitChange(job));
+  }
+
+  private CompletableFuture<Void> checkSelectors(JobInfo job) {
+    Reconfiguration change = JobDefinitions.decodeDefinition(job).reconfiguration().orElseThrow();
+    return change.upgrade().filter(Reconfiguration.Upgrade::checksSelectors).isPresent()
+        ? SelectorGuard.checkSources(
+            context.services(), job, change.plan(), () -> isResponsible(job))
+        : CompletableFuture.completedFuture(null);
   }
 
   private CompletableFuture<JobInfo> handleFailure(JobInfo job, RequestException cause) {

@@ -376,7 +376,9 @@ final class Upgrade {
             /* carriesEvents= */ false,
             options.allowsRegrouping(),
             code.conflicts(),
-            latencyMillis);
+            latencyMillis,
+            /* checksSelectors= */ mustDrain
+                && !(options.allowsMixedVersions() && options.allowsDataLoss()));
     ReconfigurationSteps steps = new ReconfigurationSteps(context);
     return context
         .retryDuringRangeChanges(

@@ -79,13 +79,7 @@ final class ConsumerProgress {
 
   private ConsumerProgress applyUpdates(List<SourcePosition> updates) {
     RangeTable<SourcePositions.Position> table = new RangeTable<>(positions.get(0));
-    Stream.concat(
-            positions.stream(),
-            updates.stream()
-                .map(
-                    each ->
-                        new SourcePositions.Position(
-                            each.range(), each.decodeCursor(), each.markMillis())))
+    Stream.concat(positions.stream(), updates.stream().map(SourcePosition::decode))
         .forEach(position -> table.updateValues(position.range(), unused -> position));
     return new ConsumerProgress(
         table.listPieces(HashRange.FULL).stream()

@@ -30,6 +30,9 @@ final class RangeInput {
 
     void setPosition(SourcePositions.Position position);
 
+    /** Called after {@link #setPosition} has passed the first {@code recordCount} of a chunk. */
+    void onRecordsPassed(FetchedChunk chunk, int recordCount, HashRange range);
+
     /** Called when a range has processed everything that has been fetched for it. */
     void onIdle();
 
@@ -137,11 +140,12 @@ final class RangeInput {
                   // The queue is not reentrant.
                   context.getLoop().execute(RangeInput.this::submitNextChunk);
                 } else {
-                  Cursor cursor =
-                      chunk.createCursorAfter(selection.indexes().applyAsInt(processedCount));
+                  int passedCount = selection.indexes().applyAsInt(processedCount);
+                  Cursor cursor = chunk.createCursorAfter(passedCount);
                   setPosition(
                       new SourcePositions.Position(
                           position.range(), Optional.of(cursor), position.markMillis()));
+                  source.onRecordsPassed(chunk, passedCount, position.range());
                 }
               }
             });
@@ -151,6 +155,10 @@ final class RangeInput {
   private void finishDelivery() {
     RangeFollower.Delivery delivery = deliveries.remove();
     setPosition(delivery.end());
+    delivery
+        .chunk()
+        .ifPresent(
+            chunk -> source.onRecordsPassed(chunk, chunk.chunk().recordCount(), position.range()));
     int byteCount = delivery.countBytes();
     context.executeOnMainLoop(() -> requireNonNull(follower).releaseBytes(byteCount));
     if (deliveries.isEmpty()) {

@@ -17,7 +17,6 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
 import dev.gtflow.protocol.wire.WireWriter;
 import java.util.function.IntUnaryOperator;
-import java.util.function.Supplier;
 
 /**
  * Turns a sink's chunk into input of a source: the records of one hash range, in the source's
@@ -49,6 +48,15 @@ final class RecordSelector {
     schema = source.getValueSchema();
   }
 
+  /** Returns whether the job's code decides which of the records belong to {@code range}. */
+  static boolean needsKeySelector(Stage source, FetchedChunk fetched, HashRange range) {
+    RecordAttributes attributes = fetched.chunk().attributes();
+    return source.key().isPresent()
+        && !attributes.hasHashes()
+        && attributes.kind() != RecordAttributes.Kind.KEY_FIELD
+        && !range.containsRange(fetched.range());
+  }
+
   /** Throws a {@link RequestException} if the source needs event times that the chunk lacks. */
   Selection selectRecords(FetchedChunk fetched, HashRange range) {
     RecordAttributes attributes = fetched.chunk().attributes();
@@ -62,15 +70,10 @@ final class RecordSelector {
       return new Selection(decodeRecords(fetched), index -> index);
     }
     EncodedChunk chunk = fetched.chunk();
-    Supplier<IndexedRecords> decoder =
-        () ->
-            new IndexedRecords(
-                decodeRecords(fetched),
-                chunk.recordCount(),
-                (index, record) -> computeHash(fetched, index, record));
-    if (!attributes.hasHashes() && source.key().isPresent()) {
+    if (needsKeySelector(source, fetched, range)) {
       // A key selector that blocks must not block other tasks.
-      return decoder.get().selectRecords(range);
+      return indexRecords(fetched, (index, record) -> computeKeyHash(record, fetched.range()))
+          .selectRecords(range);
     }
     DecodedChunks.Key key =
         new DecodedChunks.Key(
@@ -83,7 +86,9 @@ final class RecordSelector {
     int byteCount =
         Math.max(chunk.uncompressedBytes(), chunk.data().length())
             + OVERHEAD_BYTES * (chunk.recordCount() + 1);
-    return cache.getOrDecode(key, byteCount, decoder).selectRecords(range);
+    return cache
+        .getOrDecode(key, byteCount, () -> indexRecords(fetched, createStoredHasher(fetched)))
+        .selectRecords(range);
   }
 
   private Bytes decodeRecords(FetchedChunk fetched) {
@@ -93,13 +98,16 @@ final class RecordSelector {
         : records;
   }
 
-  private int computeHash(FetchedChunk fetched, int index, RecordCursor record) {
-    if (fetched.chunk().attributes().hasHashes()) {
-      return fetched.chunk().attributes().getHash(index);
+  private IndexedRecords indexRecords(FetchedChunk fetched, IndexedRecords.Hasher hasher) {
+    return new IndexedRecords(decodeRecords(fetched), fetched.chunk().recordCount(), hasher);
+  }
+
+  private IndexedRecords.Hasher createStoredHasher(FetchedChunk fetched) {
+    if (source.key().isEmpty() && !fetched.chunk().attributes().hasHashes()) {
+      return (index, record) -> fetched.spreadRecord(index);
     }
-    return source.key().isEmpty()
-        ? fetched.spreadRecord(index)
-        : computeKeyHash(record, fetched.range());
+    int[] hashes = fetched.computeStoredHashes();
+    return (index, record) -> hashes[index];
   }
 
   /**

@@ -115,6 +115,18 @@ final class SinkSource implements RangeInput.Source {
   }
 
   @Override
+  public void onRecordsPassed(FetchedChunk chunk, int recordCount, HashRange range) {
+    if (RecordSelector.needsKeySelector(stage, chunk, range)) {
+      positions.advanceSelectorEnd(
+          new SelectorEnd(
+              chunk.task().groupId(),
+              chunk.task().partition(),
+              chunk.range(),
+              chunk.chunk().firstOffset() + recordCount));
+    }
+  }
+
+  @Override
   public void onIdle() {
     if (!isCheckpointScheduled) {
       isCheckpointScheduled = true;

@@ -25,6 +25,7 @@ import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.runtime.task.TaskComponent;
 import dev.gtflow.runtime.task.TaskContext;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,26 @@ public final class SinkSourcePlugin implements TaskPlugin {
   @MessageType(id = 760)
   record GetPositions(TaskId task, String sourceName, boolean isUrgent) implements Message {
     record Response(List<SourcePosition> positions) {}
+  }
+
+  /** Asks a task that does not read for what {@link SelectorGuard} compares. */
+  @MessageType(id = 761)
+  record GetSelectorProgress(TaskId task, String sourceName) implements Message {
+    record Response(List<SourcePosition> positions, List<SelectorEnd> selectorEnds) {}
+  }
+
+  /** Exists also in a task that only imports. */
+  private record SelectorProgress(Map<String, SourcePositions> positionsBySource)
+      implements TaskComponent {
+    CompletableFuture<GetSelectorProgress.Response> getProgress(GetSelectorProgress request) {
+      // The trial of an upgrade does not install the sources that it adds.
+      SourcePositions positions = positionsBySource.get(request.sourceName());
+      return CompletableFuture.completedFuture(
+          positions == null
+              ? new GetSelectorProgress.Response(List.of(), List.of())
+              : new GetSelectorProgress.Response(
+                  positions.encodePositions(), positions.listSelectorEnds()));
+    }
   }
 
   private record Sources(
@@ -141,12 +162,23 @@ public final class SinkSourcePlugin implements TaskPlugin {
             (sender, request) ->
                 router.call(
                     request.task(), Sources.class, sources -> sources.getPositions(request)));
+    services
+        .messenger()
+        .serve(
+            GetSelectorProgress.class,
+            Permission.NODE,
+            (sender, request) ->
+                router.call(
+                    request.task(),
+                    SelectorProgress.class,
+                    progress -> progress.getProgress(request)));
   }
 
   @Override
   public void install(TaskContext context) {
     JobDefinition definition = JobDefinitions.decodeDefinition(context.getJob());
     Map<String, SinkSource> sources = new LinkedHashMap<>();
+    Map<String, SourcePositions> positionsBySource = new HashMap<>();
     for (Stage stage : listLinkedSources(context, definition)) {
       SinkSource source =
           new SinkSource(
@@ -155,8 +187,10 @@ public final class SinkSourcePlugin implements TaskPlugin {
               stage,
               new UpstreamSink(connection, context.getJob(), stage.getLink(), memory));
       sources.put(stage.name(), source);
+      positionsBySource.put(stage.name(), source.getPositions());
       scheduleLinkCheck(context, stage, source, List.of());
     }
+    context.addComponent(new SelectorProgress(positionsBySource));
     if (!sources.isEmpty()) {
       context.addComponent(new Sources(context, sources, memory.getCache()));
     }
@@ -165,13 +199,16 @@ public final class SinkSourcePlugin implements TaskPlugin {
   @Override
   public void installImport(TaskContext context) {
     List<Supplier<List<ParentSection>>> imports = new ArrayList<>();
+    Map<String, SourcePositions> positionsBySource = new HashMap<>();
     SourceParents.collectGenerationParents(context, source -> !source.hasProducers())
         .forEach(
             (name, parents) -> {
               SourcePositions positions = new SourcePositions(SourceParents.getRange(context));
               context.addParticipant(SourcePositions.getSectionName(name), positions);
+              positionsBySource.put(name, positions);
               imports.add(() -> positions.listParentSections(name, parents));
             });
+    context.addComponent(new SelectorProgress(positionsBySource));
     context.addComponent(
         new Imports(() -> imports.stream().flatMap(each -> each.get().stream()).toList()));
   }

@@ -16,7 +16,7 @@ record SourcePosition(HashRange range, Optional<String> cursor, long markMillis)
     return new SourcePosition(range, Optional.empty(), RecordAttributes.NO_MARK);
   }
 
-  Optional<Cursor> decodeCursor() {
-    return cursor.map(Cursor::decode);
+  SourcePositions.Position decode() {
+    return new SourcePositions.Position(range, cursor.map(Cursor::decode), markMillis);
   }
 }

@@ -12,11 +12,13 @@ import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.restore.ParentSection;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 
 /**
  * The checkpoint section of one source that reads a sink. A split copies its positions, and a merge
@@ -27,13 +29,17 @@ final class SourcePositions implements CheckpointParticipant {
   private static final WireFormat<Section> FORMAT = WireFormat.of(Section.class);
 
   /** Each section replaces the previous one. */
-  record Section(List<SourcePosition> positions) {}
+  record Section(List<SourcePosition> positions, List<SelectorEnd> selectorEnds) {}
 
   /** A position as the task has it, which is encoded only for a checkpoint. */
   record Position(HashRange range, Optional<Cursor> cursor, long markMillis) {}
 
   private final HashRange range;
   private final NavigableMap<Long, Position> positionsByStart = new TreeMap<>();
+
+  /** The keys have the job id 0. */
+  private final Map<TaskId, SelectorEnd> selectorEnds = new TreeMap<>();
+
   private List<SourcePosition> durablePositions = List.of();
   private boolean isChanged;
   private boolean isSnapshotDue;
@@ -71,6 +77,19 @@ final class SourcePositions implements CheckpointParticipant {
     }
   }
 
+  /** Returns one end for each partition that this task or an ancestor has divided by keys. */
+  List<SelectorEnd> listSelectorEnds() {
+    return List.copyOf(selectorEnds.values());
+  }
+
+  /** Call it with the change of a position, in whose section it is then stored. */
+  void advanceSelectorEnd(SelectorEnd end) {
+    selectorEnds.merge(
+        new TaskId(0, end.groupId(), end.partition()),
+        end,
+        BinaryOperator.maxBy(Comparator.comparingLong(SelectorEnd::offset)));
+  }
+
   /** Returns the sections from which a new task takes its part of its parents' positions. */
   List<ParentSection> listParentSections(String sourceName, Map<TaskId, HashRange> parents) {
     List<ParentSection> sections = new ArrayList<>();
@@ -85,7 +104,12 @@ final class SourcePositions implements CheckpointParticipant {
                   parent,
                   getSectionName(sourceName),
                   inherited,
-                  () -> inherited.listPositions().forEach(this::importPosition)));
+                  () -> {
+                    inherited.listPositions().forEach(this::importPosition);
+                    inherited.listSelectorEnds().stream()
+                        .filter(end -> end.range().overlaps(range))
+                        .forEach(this::advanceSelectorEnd);
+                  }));
         });
     return sections;
   }
@@ -107,7 +131,7 @@ final class SourcePositions implements CheckpointParticipant {
     List<SourcePosition> positions = encodePositions();
     WireWriter writer = new WireWriter();
     writer.writeByte(FORMAT_VERSION);
-    FORMAT.write(writer, new Section(positions));
+    FORMAT.write(writer, new Section(positions, listSelectorEnds()));
     return new CheckpointSection(writer.toBytes(), () -> durablePositions = positions);
   }
 
@@ -115,7 +139,9 @@ final class SourcePositions implements CheckpointParticipant {
   public void restoreSection(Bytes data) {
     WireReader reader = new WireReader(data);
     FormatVersions.requireVersion("a source's cursors", reader.readByte(), FORMAT_VERSION);
-    replacePositions(FORMAT.read(reader).positions());
+    Section section = FORMAT.read(reader);
+    replacePositions(section.positions());
+    section.selectorEnds().forEach(this::advanceSelectorEnd);
   }
 
   @Override
@@ -138,14 +164,10 @@ final class SourcePositions implements CheckpointParticipant {
 
   private void replacePositions(List<SourcePosition> stored) {
     positionsByStart.clear();
-    stored.forEach(
-        each ->
-            positionsByStart.put(
-                each.range().start(),
-                new Position(each.range(), each.decodeCursor(), each.markMillis())));
+    stored.forEach(each -> positionsByStart.put(each.range().start(), each.decode()));
   }
 
-  private List<SourcePosition> encodePositions() {
+  List<SourcePosition> encodePositions() {
     return positionsByStart.values().stream()
         .map(
             each ->

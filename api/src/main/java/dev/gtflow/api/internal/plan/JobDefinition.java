@@ -256,7 +256,8 @@ public record JobDefinition(
                     false,
                     false,
                     List.of(),
-                    latencyMillis));
+                    latencyMillis,
+                    false));
     List<ExecutionPlan> retired = new ArrayList<>(retiredPlans);
     if (isReplacingTasks()) {
       retired.add(plan);

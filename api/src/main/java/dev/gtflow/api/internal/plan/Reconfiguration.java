@@ -34,6 +34,7 @@ public record Reconfiguration(
    * @param carriesEvents likewise
    * @param allowsRegrouping whether the operator has declared that keys may change
    * @param conflicts the state on which the new tasks refuse the upgrade
+   * @param checksSelectors whether the key selector of a source that reads a sink may change
    */
   public record Upgrade(
       Map<String, String> parameters,
@@ -45,7 +46,8 @@ public record Reconfiguration(
       @Since(3) boolean carriesEvents,
       @Since(3) boolean allowsRegrouping,
       @Since(4) List<StateConflict> conflicts,
-      @Since(4) long latencyMillis) {}
+      @Since(4) long latencyMillis,
+      @Since(4) boolean checksSelectors) {}
 
   public Optional<Migration> findMigration() {
     return upgrade.flatMap(Upgrade::migration);
