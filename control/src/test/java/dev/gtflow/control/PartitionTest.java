@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gtflow.control.metadata.Failover;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.route.UnreachableOwnerReport;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PartitionTest {
@@ -212,6 +214,36 @@ class PartitionTest {
         .containsExactly("unreachable from a client");
     cluster.simulator.runFor(Duration.ofMinutes(5));
     assertThat(cluster.listTaskCounts()).containsOnly(1);
+  }
+
+  /** A move of 1,500 MiB is estimated at 16 s. No client waits more than 30 s for one. */
+  @ParameterizedTest
+  @CsvSource({"1500, 16", "100000, 30"})
+  void largeStateDelaysTheMoveForAClient(long storedMebibytes, int expectedSeconds) {
+    TestNode owner = cluster.nodes.get(0);
+    owner
+        .getControl()
+        .setHealthSources(
+            () -> CompletableFuture.completedFuture(true),
+            () ->
+                owner.getView().getLocalAssignments().stream()
+                    .map(
+                        each ->
+                            new TaskLoad(
+                                each.task(), each.epoch(), 0, 0, 0, 0, 0, 0, storedMebibytes << 20))
+                    .toList());
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+    Messenger client = new Messenger(cluster.simulator.startClient(Permission.PRODUCE));
+
+    for (int second = 0; second < expectedSeconds + 3; second++) {
+      if (second < expectedSeconds) {
+        assertThat(cluster.listEpochs(job)).containsOnly(1L);
+      }
+      client.send(cluster.getLastNode().address, new UnreachableOwnerReport(owner.address));
+      cluster.simulator.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(owner.getView().getLocalAssignments()).isEmpty();
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.gtflow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.api.Guarantee;
+import dev.gtflow.api.Key;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.client.ProducerOptions;
@@ -12,6 +13,7 @@ import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.ChangeNode;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.UpgradeOptions;
+import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.monitor.TaskStatus;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,6 +64,35 @@ class UnreachableOwnerTest {
         .containsExactly(owner.getId());
     workload.runFor(Duration.ofSeconds(6));
     assertThat(fetchWarnings(workload)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 5", "1, 5", "2, 5", "0, 12"})
+  void oneOfTwentyClientsMovesNoTaskByAShortOutage(int serverIndex, int outageSeconds) {
+    TwentyProducers job = new TwentyProducers(serverIndex);
+
+    job.disconnectProducers(1);
+    job.sendLinesFor(outageSeconds);
+    job.simulator.getNetwork().heal();
+    job.sendLinesFor(30);
+
+    assertThat(job.server.getNode().getControl().getRecentFailovers()).isEmpty();
+    job.verifyOutput();
+  }
+
+  /** The more clients are cut off, the sooner a move is worth its stall. */
+  @ParameterizedTest
+  @CsvSource({"1, 25", "5, 8", "20, 8"})
+  void clientsThatStayCutOffAreServed(int clientCount, int maxSeconds) {
+    TwentyProducers job = new TwentyProducers(1);
+
+    job.disconnectProducers(clientCount);
+    job.sendLinesFor(maxSeconds);
+
+    assertThat(job.server.getNode().getControl().getRecentFailovers())
+        .extracting(Failover::nodeId)
+        .containsExactly(job.server.getId());
+    job.verifyOutput();
   }
 
   /** The client prefers the first server, which is one end of the link. */
@@ -192,5 +224,58 @@ class UnreachableOwnerTest {
         .filter(status -> status.task().groupId() == 0)
         .mapToLong(TaskStatus::processedRecordCount)
         .sum();
+  }
+
+  /** A job with a task on each of three servers, to all of which 20 client processes send. */
+  private static final class TwentyProducers {
+    final Simulator simulator = new Simulator(1);
+    final SimulatedNode server;
+    private final DeployedJob job =
+        new DeployedJob(
+            simulator,
+            (pipeline, parameters) ->
+                pipeline
+                    .readLines("in", Key.ofText("key"), ',', 0)
+                    .writeTo("out", Guarantee.unordered().exactlyOnce()),
+            new DeployOptions(Map.of(), Optional.of(3), Map.of(), true, Map.of()));
+    private final List<Peer> addresses = new ArrayList<>();
+    private final List<AsyncProducer> producers = new ArrayList<>();
+    private final List<String> sentLines = new ArrayList<>();
+
+    TwentyProducers(int serverIndex) {
+      server = job.getCluster().getServers().get(serverIndex);
+      for (int index = 0; index < 20; index++) {
+        SimulatedProcess client = job.getCluster().startClient(Permission.PRODUCE);
+        AsyncProducer producer =
+            new AsyncProducer(
+                job.getCluster().connect(client), "job", "in", ProducerOptions.DEFAULT);
+        simulator.await(producer.whenOpen(), DeployedJob.TIMEOUT);
+        addresses.add(client.getAddress());
+        producers.add(producer);
+      }
+      sendLinesFor(10);
+    }
+
+    void disconnectProducers(int count) {
+      simulator.getNetwork().partition(addresses.subList(0, count), List.of(server.getAddress()));
+    }
+
+    void sendLinesFor(int seconds) {
+      for (int round = 0; round < 2 * seconds; round++) {
+        for (AsyncProducer producer : producers) {
+          List<String> lines =
+              IntStream.range(0, 12).mapToObj(key -> key + "," + sentLines.size()).toList();
+          sentLines.addAll(lines);
+          producer.append(lines.stream().map(Bytes::encodeUtf8).toList());
+        }
+        simulator.runFor(Duration.ofMillis(500));
+      }
+    }
+
+    void verifyOutput() {
+      producers.forEach(producer -> simulator.await(producer.flush(), Duration.ofSeconds(5)));
+      assertThat(job.readSink("out", Codecs.STRING).stream().sorted().toList())
+          .isEqualTo(sentLines.stream().sorted().toList());
+    }
   }
 }

@@ -43,6 +43,9 @@ public final class LoadReporter {
   private static final long REPORT_NANOS_PER_NODE = MILLISECONDS.toNanos(2);
   private static final int NORMAL_INTERVAL_FACTOR = 5;
 
+  /** A client that cannot reach this node reports it after this time. */
+  private static final long ACTIVE_CLIENT_NANOS = MILLISECONDS.toNanos(3000);
+
   private static final int COLLECTOR_SAMPLE_COUNT = 8;
 
   private record CollectorSample(long timeNanos, long pauseNanos) {}
@@ -64,7 +67,7 @@ public final class LoadReporter {
   private int term;
   private int sampleIndex;
   private long reportNanos = Network.NEVER;
-  private LeaderInput.Load report = new LeaderInput.Load("", 0, 0, 0, List.of(), 0, 0, 0);
+  private LeaderInput.Load report = new LeaderInput.Load("", 0, 0, 0, List.of(), 0, 0, 0, 0);
 
   public LoadReporter(ControlContext context, LeaderChannel channel) {
     this.context = context;
@@ -145,7 +148,8 @@ public final class LoadReporter {
               tasks,
               stealPercent,
               context.environment().readMillicores(),
-              computeCollectorPercent());
+              computeCollectorPercent(),
+              context.messenger().countActiveClients(ACTIVE_CLIENT_NANOS));
       channel.sendInput(report);
     }
   }

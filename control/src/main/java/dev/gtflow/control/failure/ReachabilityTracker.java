@@ -15,6 +15,7 @@ import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.route.UnreachableOwnerReport;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +39,9 @@ public final class ReachabilityTracker implements FailureReporter {
 
   /** Exceeds the interval at which a waiting HTTP client repeats its request. */
   private static final long HTTP_CLIENT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(12);
+
+  /** For one link in one heartbeat. Thousands of clients may report the same node. */
+  private static final int MAX_FORWARDED_CLIENT_COUNT = 8;
 
   private record ClientLink(String nodeId, List<Long> jobIds) {}
 
@@ -66,7 +70,7 @@ public final class ReachabilityTracker implements FailureReporter {
   private final Set<String> recentlyAliveIds = new HashSet<>();
   private final Set<TaskId> recentlyStalledTasks = new HashSet<>();
   private final Map<String, Long> clientReportNanos = new TreeMap<>();
-  private final Set<ClientLink> recentClientLinks = new HashSet<>();
+  private final Map<ClientLink, Set<Peer>> recentClientsByLink = new HashMap<>();
   private Function<Peer, List<Long>> clientJobFinder = client -> List.of();
   private volatile long httpRequestNanos = Network.NEVER;
   private long nextLinkReportNanos;
@@ -96,6 +100,7 @@ public final class ReachabilityTracker implements FailureReporter {
                         client.isClient()
                             ? nodeId ->
                                 reportUnreachableFromClient(
+                                    client,
                                     new ClientLink(nodeId, clientJobFinder.apply(client)),
                                     report.silenceMillis())
                             : this::reportUnresponsive));
@@ -169,12 +174,19 @@ public final class ReachabilityTracker implements FailureReporter {
         || loop.nowNanos() - httpRequestNanos < HTTP_CLIENT_LIFETIME_NANOS;
   }
 
-  private void reportUnreachableFromClient(ClientLink link, int silenceMillis) {
-    if (!isSuspected(link.nodeId()) && recentClientLinks.add(link)) {
-      loop.schedule(context.timeouts().getHeartbeatNanos(), () -> recentClientLinks.remove(link));
+  private void reportUnreachableFromClient(Peer client, ClientLink link, int silenceMillis) {
+    if (isSuspected(link.nodeId())) {
+      return;
+    }
+    Set<Peer> clients = recentClientsByLink.computeIfAbsent(link, key -> new HashSet<>());
+    if (clients.isEmpty()) {
+      loop.schedule(context.timeouts().getHeartbeatNanos(), () -> recentClientsByLink.remove(link));
+    }
+    if (clients.size() < MAX_FORWARDED_CLIENT_COUNT && clients.add(client)) {
       clientReportNanos.put(link.nodeId(), loop.nowNanos());
       channel.sendInput(
-          new LeaderInput.BrokenClientLink(link.nodeId(), silenceMillis, link.jobIds()));
+          new LeaderInput.BrokenClientLink(
+              link.nodeId(), silenceMillis, link.jobIds(), client.host()));
     }
   }
 

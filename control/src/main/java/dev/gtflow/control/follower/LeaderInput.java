@@ -36,7 +36,10 @@ public sealed interface LeaderInput {
   /** A client has not reached the node for {@code silenceMillis}. Its jobs are empty if unknown. */
   @Tag(0)
   record BrokenClientLink(
-      String nodeId, int silenceMillis, @Since(FormatLevel.V3) List<Long> jobIds)
+      String nodeId,
+      int silenceMillis,
+      @Since(FormatLevel.V3) List<Long> jobIds,
+      @Since(FormatLevel.V4) String clientName)
       implements LeaderInput {}
 
   /**
@@ -47,6 +50,7 @@ public sealed interface LeaderInput {
    * @param cpuPercent the utilization of its {@code millicores}, by all processes
    * @param millicores see {@link Environment#readMillicores}
    * @param collectorPercent the share of the last seconds in which the collector paused it
+   * @param clientCount the clients from which it has received input in the last seconds
    * @param stealPercent see {@link Environment#sampleStealPercent}; 0 in a cluster without cells
    */
   @Tag(5)
@@ -58,6 +62,7 @@ public sealed interface LeaderInput {
       List<TaskLoad> tasks,
       @Since(FormatLevel.V4) int stealPercent,
       int millicores,
-      int collectorPercent)
+      int collectorPercent,
+      int clientCount)
       implements LeaderInput {}
 }

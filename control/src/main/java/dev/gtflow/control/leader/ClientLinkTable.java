@@ -1,5 +1,8 @@
 package dev.gtflow.control.leader;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.gtflow.control.metadata.StateLimits;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.Network;
@@ -8,6 +11,12 @@ import java.util.Map;
 
 /** The nodes that a job's clients cannot reach. They stay eligible for the tasks of other jobs. */
 final class ClientLinkTable {
+  /** The stall of a task without state when it moves. */
+  private static final long MIN_MOVE_NANOS = SECONDS.toNanos(1);
+
+  /** Half of the shortest default timeout of a client's reads and writes. */
+  private static final long MAX_WAIT_NANOS = SECONDS.toNanos(30);
+
   private record Run(String nodeId, long startId) {}
 
   private static final class Reports {
@@ -17,11 +26,35 @@ final class ClientLinkTable {
 
   private final EventLoop loop;
   private final long expiryNanos;
+  private final LoadTable loads;
   private final Map<Long, Map<Run, Reports>> reportsByJobId = new HashMap<>();
+  private final Map<String, Map<String, Long>> clientReportNanosByNodeId = new HashMap<>();
 
-  ClientLinkTable(EventLoop loop, long expiryNanos) {
+  ClientLinkTable(EventLoop loop, LoadTable loads, long expiryNanos) {
     this.loop = loop;
+    this.loads = loads;
     this.expiryNanos = expiryNanos;
+  }
+
+  void addReporter(String nodeId, String clientName) {
+    clientReportNanosByNodeId
+        .computeIfAbsent(nodeId, id -> new HashMap<>())
+        .put(clientName, loop.nowNanos());
+  }
+
+  /**
+   * Returns for how long the node's reporters must wait before its tasks move. A move stalls every
+   * client of the node, so it begins when the reporters together have waited as long as all would.
+   */
+  long computeWaitNanos(String nodeId) {
+    int reporterCount =
+        Math.max(1, clientReportNanosByNodeId.getOrDefault(nodeId, Map.of()).size());
+    double moveNanos =
+        MIN_MOVE_NANOS + StateLimits.estimateRestoreNanos(loads.sumStoredBytes(nodeId));
+    return (long)
+        Math.min(
+            MAX_WAIT_NANOS,
+            moveNanos * (loads.getClientCount(nodeId) + reporterCount) / reporterCount);
   }
 
   void addReport(NodeInfo node, long jobId, boolean isConfirmed) {
@@ -44,6 +77,10 @@ final class ClientLinkTable {
                     .values()
                     .removeIf(reports -> !isRecent(reports.lastNanos) && !isQuarantined(reports)));
     reportsByJobId.values().removeIf(Map::isEmpty);
+    clientReportNanosByNodeId
+        .values()
+        .forEach(byClient -> byClient.values().removeIf(nanos -> !isRecent(nanos)));
+    clientReportNanosByNodeId.values().removeIf(Map::isEmpty);
   }
 
   Condition getCondition(NodeInfo node, long jobId, int nodeCount) {

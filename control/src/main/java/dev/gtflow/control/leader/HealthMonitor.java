@@ -64,7 +64,7 @@ final class HealthMonitor {
     replica = context.replica();
     overload = new OverloadTracker(context);
     model = new HealthModel(context, loads, overload, this::isSilent);
-    clientLinks = new ClientLinkTable(context.getLoop(), model.getExpiryNanos());
+    clientLinks = new ClientLinkTable(context.getLoop(), loads, model.getExpiryNanos());
     commitStalls = new CommitStallTable(context.timeouts().getFailureNanos());
     slowNodes = new SlowNodeTracker(context, model, loads);
     capacities = new CapacityTracker(context, model, loads);
@@ -111,7 +111,11 @@ final class HealthMonitor {
             MILLISECONDS.toNanos(Math.max(0, report.silenceMillis())),
             model.getConfirmationNanos(symptom) - context.timeouts().getHeartbeatNanos());
     model.recordSymptom(report.nodeId(), symptom, now - silenceNanos, now);
-    if (model.tryConfirm(report.nodeId(), symptom, 0)) {
+    clientLinks.addReporter(report.nodeId(), report.clientName());
+    long extraDelayNanos =
+        Math.max(
+            0, clientLinks.computeWaitNanos(report.nodeId()) - model.getConfirmationNanos(symptom));
+    if (model.tryConfirm(report.nodeId(), symptom, extraDelayNanos)) {
       proposer.accept(
           new Command.RecordFailover(
               report.nodeId(), symptom.description, context.environment().getWallClockMillis()));

@@ -131,6 +131,17 @@ final class LoadTable {
     return report == null ? 0 : Math.min(100, report.cpuPercent() + report.collectorPercent());
   }
 
+  /** Returns the number of clients that reached the node before its last report. */
+  int getClientCount(String nodeId) {
+    LeaderInput.Load report = nodeLoads.get(nodeId);
+    return report == null ? 0 : report.clientCount();
+  }
+
+  long sumStoredBytes(String nodeId) {
+    LeaderInput.Load report = nodeLoads.get(nodeId);
+    return report == null ? 0 : report.tasks().stream().mapToLong(TaskLoad::storedBytes).sum();
+  }
+
   /** Returns the load of the node's tasks for its busy cores, relative to the median node. */
   double computeRelativeSpeed(LeaderInput.Load report) {
     long medianSpeed =

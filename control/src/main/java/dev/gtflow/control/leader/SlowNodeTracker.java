@@ -135,7 +135,7 @@ final class SlowNodeTracker {
    * node whose process pauses is certainly worse.
    */
   private long estimateWarmUpNanos(LeaderInput.Load report) {
-    long storedBytes = report.tasks().stream().mapToLong(TaskLoad::storedBytes).sum();
+    long storedBytes = loads.sumStoredBytes(report.nodeId());
     return loads.isLongPause(report.pauseMillis())
         ? 0
         : Math.min(MAX_WARM_UP_NANOS, StateLimits.estimateRestoreNanos(storedBytes));

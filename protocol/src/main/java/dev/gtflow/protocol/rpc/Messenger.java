@@ -120,6 +120,15 @@ public final class Messenger {
     return peer.equals(getLocalPeer()) ? loop.nowNanos() : network.getLastReceiveNanos(peer);
   }
 
+  /** Returns the number of clients from which bytes have arrived within {@code maxAgeNanos}. */
+  public int countActiveClients(long maxAgeNanos) {
+    long oldestNanos = loop.nowNanos() - maxAgeNanos;
+    return (int)
+        network.listPeers().stream()
+            .filter(peer -> peer.isClient() && network.getLastReceiveNanos(peer) >= oldestNanos)
+            .count();
+  }
+
   /** See {@link Network#getQueuedBytes}. Retransmitting is useless while this is positive. */
   public long getQueuedBytes(Peer peer) {
     return network.getQueuedBytes(peer);
