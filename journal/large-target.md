@@ -138,7 +138,7 @@ The question: do the routine and the billion case hold on real disks and sockets
 
 1. CPU time for each event: 2.2 µs on one machine, and 4 µs at a billion events on three. A key's entries are three objects and a block, whose cache misses take 10% and whose cards most of the collector's time. One buffer for each column would avoid both.
 2. Moves of large tasks: the balancer weighs no cost of a cold cache, and moved tasks of 1 GB back and forth. Profile the stall after a server is added. A successor could load the heads of the busy keys first.
-3. One silent client should not empty a server that its other clients reach.
+3. One silent client should not empty a server that its other clients reach. [Done](bug-client-empties-a-node.md#one-of-many-clients).
 4. Other gateways wait behind a reconnected one's backlog (p99 14.5 s).
 5. The benchmark's eviction does not keep the page cache within the limit during a repair or restart. Run the routine case for ten minutes on an idle machine, and then the `cluster` preset.
 6. Deferral in jobs with event time, in callbacks, and for later fused stages.

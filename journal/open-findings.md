@@ -38,7 +38,6 @@ Seeds are for `simulation/simulate SEED` on commit c40b76b4, where 698 of 700 se
 
 | Finding | Evidence |
 |---|---|
-| One of 20 clients that cannot reach a healthy server for 4 s makes the controller empty that server | 3 of 9 runs of the large workload on real machines with lossy tunnels |
 | The random simulation does not reach a chained source's key selector, and misses a flush that omits the upstream job | 300 seeds from 9400000 on a19f5f0b passed without the first. The mutations `chained_key_selector_is_ignored` and `chained_flush_omits_upstream` survived 45 seeds each |
 | The mutation `kafka_continues_unknown_stream_anywhere` is not detected | 21 seeds |
 | 100 Kafka producers at the peak load were 17 to 41 s behind after a cold start | Three runs, cut off before their check |

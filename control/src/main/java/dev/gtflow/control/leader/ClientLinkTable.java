@@ -53,7 +53,7 @@ final class ClientLinkTable {
         MIN_MOVE_NANOS + StateLimits.estimateRestoreNanos(loads.sumStoredBytes(nodeId));
     return (long)
         Math.min(
-            MAX_WAIT_NANOS,
+            (double) MAX_WAIT_NANOS,
             moveNanos * (loads.getClientCount(nodeId) + reporterCount) / reporterCount);
   }
 
