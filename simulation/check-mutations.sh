@@ -242,10 +242,10 @@ check_mutation checkpoint_omits_marks SenderMarks \
   'writer.writeEntry(channelName, mark.sender(), sender.markMillis);' ''
 options=(--jobs EVENT_TIME --faults POWER_LOSS_EVERYWHERE)
 check_mutation restore_omits_broadcast_rows SectionReader \
-  'boolean isForeign = ' 'boolean isForeign = (InternalColumns.isReplicatedKey(key) && !key.equals(SharedColumn.KEY)) || '
+  'boolean isForeign = ' 'boolean isForeign = (ReservedKeys.isReplicated(key) && !key.equals(ReservedKeys.TASK_STATE)) || '
 options=(--jobs EVENT_TIME --faults REPARTITION)
 check_mutation import_omits_broadcast_rows RunImport \
-  'InternalColumns::isReplicatedKey' 'SharedColumn.KEY::equals'
+  'ReservedKeys::isReplicated' 'ReservedKeys.TASK_STATE::equals'
 options=(--jobs EVENT_TIME --faults CODE_CHANGE)
 check_mutation migration_omits_broadcast_rows StateMigration \
   '.skip(1)' '.skip(2)'

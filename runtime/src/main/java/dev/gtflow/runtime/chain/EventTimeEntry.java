@@ -2,10 +2,11 @@ package dev.gtflow.runtime.chain;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
-import dev.gtflow.api.codec.Text;
+import dev.gtflow.runtime.state.KeyedStore;
+import dev.gtflow.runtime.state.TaskMap;
 
 /**
- * Names a checkpointed fact of a task's {@link MarkTracker}.
+ * The key of a number that a task's {@link MarkTracker} checkpoints.
  *
  * @param subject for MARK, a stable channel name or a stage name with an optional suffix, and
  *     otherwise a stage name
@@ -28,12 +29,8 @@ record EventTimeEntry(
 
   private static final Codec<EventTimeEntry> CODEC = Codecs.ofRecord(EventTimeEntry.class);
 
-  static EventTimeEntry decodeName(Text name) {
-    return CODEC.decode(name.getArray(), name.getOffset(), name.getLength());
-  }
-
-  Text encodeName() {
-    byte[] bytes = CODEC.encode(this);
-    return Text.wrap(bytes, 0, bytes.length);
+  /** Returns the entries of a task. The first call must precede the opening of {@code store}. */
+  static TaskMap<EventTimeEntry> getMap(KeyedStore store) {
+    return store.getTaskMap("#event-time", CODEC);
   }
 }

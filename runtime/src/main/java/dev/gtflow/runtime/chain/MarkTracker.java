@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Partitioner;
-import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.internal.eventtime.BroadcastJoinOperator;
 import dev.gtflow.api.internal.eventtime.Event;
 import dev.gtflow.api.internal.eventtime.EventTimers;
@@ -25,8 +24,8 @@ import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.range.RangeLayout;
 import dev.gtflow.runtime.chain.EventTimeEntry.Kind;
 import dev.gtflow.runtime.state.KeyedStore;
-import dev.gtflow.runtime.state.SharedColumn;
 import dev.gtflow.runtime.state.StateMemory;
+import dev.gtflow.runtime.state.TaskMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -44,8 +43,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class MarkTracker {
 
-  static final String COLUMN_NAME = "#event-time";
-
   /** While a stage works through a backlog, each mark on a link follows this many timers. */
   private static final int TIMERS_PER_MARK = 8;
 
@@ -60,7 +57,7 @@ final class MarkTracker {
   private final long deploymentId;
   private final LoadedJob job;
   private final KeyedStore store;
-  private final SharedColumn entries;
+  private final TaskMap<EventTimeEntry> entries;
 
   /** In topological order. */
   private final Map<String, MarkVertex> vertices = new LinkedHashMap<>();
@@ -103,7 +100,7 @@ final class MarkTracker {
     deploymentId = environment.getDeploymentId();
     this.job = job;
     store = invocation.store;
-    entries = store.createSharedEntries(COLUMN_NAME);
+    entries = EventTimeEntry.getMap(store);
     for (Stage stage : chain.stages()) {
       if (stage.startsMarks()
           || stage.inputs().stream().anyMatch(input -> input.requiredType().isComplete())) {
@@ -201,9 +198,8 @@ final class MarkTracker {
   void checkAddedProducers() {
     Map<String, Long> valuesBySubject = new HashMap<>();
     entries
-        .copyEntries()
-        .forEach(
-            (name, value) -> valuesBySubject.put(EventTimeEntry.decodeName(name).subject(), value));
+        .listEntries()
+        .forEach(stored -> valuesBySubject.put(stored.getKey().subject(), stored.getValue()));
     producersByStage.forEach(
         (stageName, producers) ->
             producers.checkAddedProducers(valuesBySubject, readFinalMillis(stageName)));
@@ -212,8 +208,8 @@ final class MarkTracker {
   /** Returns the latest restored time before which a stage may have emitted results. */
   long readFinalMillis(String stageName) {
     long millis = Long.MIN_VALUE;
-    for (Map.Entry<Text, Long> stored : entries.copyEntries().entrySet()) {
-      EventTimeEntry entry = EventTimeEntry.decodeName(stored.getKey());
+    for (Map.Entry<EventTimeEntry, Long> stored : entries.listEntries()) {
+      EventTimeEntry entry = stored.getKey();
       if (entry.kind() == Kind.FINAL_TIME && entry.subject().equals(stageName)) {
         millis = Math.max(millis, stored.getValue());
       }
@@ -349,15 +345,12 @@ final class MarkTracker {
   }
 
   private void loadEntries(Predicate<Kind> isSelected) {
-    entries
-        .copyEntries()
-        .forEach(
-            (name, value) -> {
-              EventTimeEntry entry = EventTimeEntry.decodeName(name);
-              if (isSelected.test(entry.kind()) && !loadEntry(name, entry, value)) {
-                entries.setEntry(name, null);
-              }
-            });
+    for (Map.Entry<EventTimeEntry, Long> stored : entries.listEntries()) {
+      EventTimeEntry entry = stored.getKey();
+      if (isSelected.test(entry.kind()) && !loadEntry(entry, stored.getValue())) {
+        entries.remove(entry);
+      }
+    }
   }
 
   /** Reads the restored state once. Unlike {@link #loadTimes}, this runs job code. */
@@ -387,7 +380,7 @@ final class MarkTracker {
   }
 
   /** Returns whether the entry is to be kept. */
-  private boolean loadEntry(Text name, EventTimeEntry entry, long value) {
+  private boolean loadEntry(EventTimeEntry entry, long value) {
     boolean isOwn = entry.groupId() == chain.groupId() && entry.partition() == partition;
     if (entry.kind() == Kind.MARK) {
       SenderMarks marks = marksBySubject.get(entry.subject());
@@ -398,7 +391,7 @@ final class MarkTracker {
     }
     MarkVertex vertex = vertices.get(entry.subject());
     if (vertex == null) {
-      entries.discardEntry(name);
+      entries.discard(entry);
       return false;
     }
     if (entry.kind() == Kind.ROW) {
@@ -466,7 +459,7 @@ final class MarkTracker {
 
   private void setFinalTime(MarkVertex vertex, long millis) {
     vertex.getRunner().setEventTimeMillis(millis);
-    entries.setEntry(nameOwnEntry(Kind.FINAL_TIME, vertex.stage.name(), 0), millis);
+    entries.put(createOwnEntry(Kind.FINAL_TIME, vertex.stage.name(), 0), millis);
   }
 
   private void sendMark(MarkVertex vertex) {
@@ -529,12 +522,16 @@ final class MarkTracker {
   }
 
   private void writeMarkEntry(String subject, int sender, @Nullable Long value) {
-    entries.setEntry(nameOwnEntry(Kind.MARK, subject, sender), value);
+    EventTimeEntry entry = createOwnEntry(Kind.MARK, subject, sender);
+    if (value == null) {
+      entries.remove(entry);
+    } else {
+      entries.put(entry, value);
+    }
   }
 
-  private Text nameOwnEntry(Kind kind, String subject, int sender) {
-    return new EventTimeEntry(kind, subject, chain.groupId(), partition, sender, new byte[0])
-        .encodeName();
+  private EventTimeEntry createOwnEntry(Kind kind, String subject, int sender) {
+    return new EventTimeEntry(kind, subject, chain.groupId(), partition, sender, new byte[0]);
   }
 
   private MarkVertex getVertex(String stageName) {

@@ -1,33 +1,26 @@
 package dev.gtflow.runtime.chain;
 
-import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.internal.eventtime.WindowResults;
 import dev.gtflow.runtime.state.KeyScan;
 import dev.gtflow.runtime.state.KeyedStore;
-import dev.gtflow.runtime.state.SharedColumn;
+import dev.gtflow.runtime.state.TaskMap;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 
 /** Remembers which results of a task's windows and timers precede an allowed change of keys. */
 final class Regroupings {
-  static final String COLUMN_NAME = "#window-regroupings";
-
-  /** Format level 3 stored samples of keys and hashes of window definitions. */
-  private static final List<String> OBSOLETE_COLUMN_NAMES =
-      List.of("#key-samples", "#window-definitions");
-
   private final KeyedStore store;
 
   /** For each allowed change of keys, the latest end of the windows that were open. */
-  private final SharedColumn regroupings;
+  private final TaskMap<String> regroupings;
 
-  private final List<SharedColumn> obsoleteColumns;
   private final List<WindowResults> windowResults;
 
   Regroupings(KeyedStore store, Collection<Object> operators) {
     this.store = store;
-    regroupings = store.getInternalColumns().createSharedEntries(COLUMN_NAME);
-    obsoleteColumns = createObsoleteColumns(store);
+    regroupings = getMap(store);
     windowResults =
         operators.stream()
             .filter(WindowResults.class::isInstance)
@@ -35,16 +28,16 @@ final class Regroupings {
             .toList();
   }
 
-  /** Lets {@code store} restore the checkpoints of format level 3. */
-  static List<SharedColumn> createObsoleteColumns(KeyedStore store) {
-    return OBSOLETE_COLUMN_NAMES.stream()
-        .map(store.getInternalColumns()::createSharedEntries)
-        .toList();
+  /**
+   * Returns the regroupings of a task. The first call must precede the restore of {@code store}.
+   */
+  static TaskMap<String> getMap(KeyedStore store) {
+    return store.getInternalColumns().getTaskMap("#window-regroupings", Codecs.STRING);
   }
 
   /** {@code regroupingId} identifies the last upgrade that allowed a regrouping, or is 0. */
   void finishRestore(long regroupingId, Invocation invocation) {
-    obsoleteColumns.forEach(column -> column.copyEntries().keySet().forEach(column::discardEntry));
+
     if (tryAddRegroupingId(regroupingId)) {
       recordRegrouping();
     }
@@ -53,12 +46,11 @@ final class Regroupings {
 
   /** Returns whether the state precedes the allowed regrouping {@code id}, which is 0 for none. */
   private boolean tryAddRegroupingId(long id) {
-    Text name = Text.of("upgrade-" + id);
-    boolean isNew =
-        id != 0 && !windowResults.isEmpty() && !regroupings.copyEntries().containsKey(name);
+    String key = "upgrade-" + id;
+    boolean isNew = id != 0 && !windowResults.isEmpty() && !regroupings.containsKey(key);
 
     if (isNew) {
-      regroupings.setEntry(name, Long.MIN_VALUE);
+      regroupings.put(key, Long.MIN_VALUE);
     }
     return isNew;
   }
@@ -71,15 +63,19 @@ final class Regroupings {
         endMillis = Math.max(endMillis, results.computeLastEndMillis());
       }
     }
-    // The value is also the name, so that an import keeps that of every predecessor.
-    regroupings.setEntry(Text.of(Long.toString(endMillis)), endMillis);
+    // The value is also the key, so that an import keeps that of every predecessor.
+    regroupings.put(Long.toString(endMillis), endMillis);
   }
 
   /**
    * Lets later stages accept the results of the windows and timers that a regrouping has affected.
    */
   private void markObsoleteResults(Invocation invocation) {
-    long endMillis = regroupings.copyEntries().values().stream().reduce(Long.MIN_VALUE, Math::max);
+    long endMillis =
+        regroupings.listEntries().stream()
+            .mapToLong(Map.Entry::getValue)
+            .max()
+            .orElse(Long.MIN_VALUE);
     if (endMillis != Long.MIN_VALUE) {
       windowResults.forEach(
           results ->

@@ -111,7 +111,7 @@ public final class StateMigration {
   private final KeyedStore source;
   private final KeyedStore target;
   private final MigrationRules rules;
-  private final SharedEntryMigration sharedEntries;
+  private final TaskStateMigration taskState;
 
   private final List<Copier> copiers = new ArrayList<>();
 
@@ -134,7 +134,7 @@ public final class StateMigration {
     this.source = source;
     this.target = target;
     this.rules = rules;
-    sharedEntries = new SharedEntryMigration(source, target, rules);
+    taskState = new TaskStateMigration(source, target, rules);
     for (Stage stage : oldChain.stages()) {
       if (hasState(stage)) {
         addStage(
@@ -210,7 +210,7 @@ public final class StateMigration {
         .runSteps(() -> tryConvertKey(scan))
         .thenRun(
             () -> {
-              sharedEntries.convertEntries(
+              taskState.convertEntries(
                   () -> {
                     if (target.hasManyChanges()) {
                       discardChanges();
@@ -297,7 +297,7 @@ public final class StateMigration {
     }
     newStage.ifPresent(
         stage -> {
-          sharedEntries.addStage(oldStage, stage);
+          taskState.addStage(oldStage, stage);
           target
               .getInternalColumns()
               .getAccessors()

@@ -2,11 +2,11 @@ package dev.gtflow.runtime.chain;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
-import dev.gtflow.api.codec.Text;
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.runtime.state.KeyedStore;
-import dev.gtflow.runtime.state.SharedColumn;
+import dev.gtflow.runtime.state.TaskMap;
 import java.util.Comparator;
+import java.util.List;
 
 /**
  * Remembers that a pass has adapted a task's state to the present code. The pass then follows each
@@ -18,19 +18,18 @@ final class UpdatePass {
 
   private static final Codec<Completion> CODEC = Codecs.ofRecord(Completion.class);
 
-  private final SharedColumn entries;
+  private final TaskMap<Completion> completions;
   private final Completion own;
 
   UpdatePass(KeyedStore store, String name, long deploymentId, HashRange range) {
-    entries = store.getInternalColumns().createSharedEntries(name);
+    completions = store.getInternalColumns().getTaskMap(name, CODEC);
     own = new Completion(deploymentId, range.start(), range.end());
   }
 
   boolean isComplete() {
     long coveredEnd = own.startHash;
     for (Completion completion :
-        entries.copyEntries().keySet().stream()
-            .map(name -> CODEC.decode(name.getArray(), name.getOffset(), name.getLength()))
+        completions.listKeys().stream()
             .filter(each -> each.deploymentId == own.deploymentId)
             .sorted(Comparator.comparingLong(Completion::startHash))
             .toList()) {
@@ -43,11 +42,6 @@ final class UpdatePass {
 
   /** This changes the selected key. */
   void markComplete() {
-    byte[] encoded = CODEC.encode(own);
-    Text ownName = Text.wrap(encoded, 0, encoded.length);
-    entries.copyEntries().keySet().stream()
-        .filter(name -> !name.equals(ownName))
-        .forEach(name -> entries.setEntry(name, null));
-    entries.setEntry(ownName, 0L);
+    completions.replaceKeys(List.of(own));
   }
 }

@@ -4,12 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
-import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.internal.graph.StateSpec;
 import dev.gtflow.api.internal.operator.VersionTable;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.ValueState;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,9 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class InternalColumns {
   private static final String VALUE_SUFFIX = "#internal-value";
   private static final String LIST_SUFFIX = "#internal-list";
-  private static final String ENTRIES_SUFFIX = "#internal-entries";
+  private static final String TASK_MAP_SUFFIX = "#internal-entries";
   private static final String TABLE_SUFFIX = "#internal-table";
-  private static final byte REPLICATED_KIND = 2;
 
   private final KeyedStore store;
   private final ColumnSet columns;
@@ -46,39 +43,7 @@ public final class InternalColumns {
 
   /** Selects a key that need not belong to this partition. No other task imports its state. */
   public void selectTaskLocalKey(byte[] key) {
-    Text reserved = createReservedKey(0, key);
-    store.selectKey(reserved.getArray(), 0, reserved.getLength());
-  }
-
-  /** Returns a key that no record can have. Each {@code kind} is a separate namespace. */
-  static Text createReservedKey(int kind, byte[] key) {
-    int prefixLength = SharedColumn.KEY.getLength();
-    byte[] prefixed = Arrays.copyOf(SharedColumn.KEY.getArray(), prefixLength + 1 + key.length);
-    prefixed[prefixLength] = (byte) kind;
-    System.arraycopy(key, 0, prefixed, prefixLength + 1, key.length);
-    return Text.wrap(prefixed, 0, prefixed.length);
-  }
-
-  static Text createReplicatedKey(byte[] key) {
-    return createReservedKey(REPLICATED_KIND, key);
-  }
-
-  /** Reverses {@link #createReservedKey}. */
-  static byte[] getUnreservedKey(Text reserved) {
-    return reserved.slice(SharedColumn.KEY.getLength() + 1, reserved.getLength()).toByteArray();
-  }
-
-  static boolean isReservedKey(Text key) {
-    int prefixLength = SharedColumn.KEY.getLength();
-    return key.getLength() >= prefixLength && key.slice(0, prefixLength).equals(SharedColumn.KEY);
-  }
-
-  /** Returns whether every task that imports another one gets {@code key}. */
-  static boolean isReplicatedKey(Text key) {
-    int prefixLength = SharedColumn.KEY.getLength();
-    return isReservedKey(key)
-        && (key.getLength() == prefixLength
-            || key.getArray()[key.getOffset() + prefixLength] == REPLICATED_KIND);
+    store.selectKey(ReservedKeys.createLocalKey(key));
   }
 
   /** Returns whether the selected key has state outside these columns. */
@@ -100,12 +65,13 @@ public final class InternalColumns {
     return table;
   }
 
-  public SharedColumn createSharedEntries(String name) {
-    return declareColumn(name + ENTRIES_SUFFIX, new SharedColumn(store));
-  }
-
-  public SharedColumn getSharedEntries(String name) {
-    return (SharedColumn) requireNonNull(columnsByName.get(name + ENTRIES_SUFFIX), name);
+  /** Returns the task-level map {@code name}. The first call must precede the restore. */
+  public <K> TaskMap<K> getTaskMap(String name, Codec<K> keyCodec) {
+    String columnName = name + TASK_MAP_SUFFIX;
+    if (!columnsByName.containsKey(columnName)) {
+      declareColumn(columnName, new TaskColumn(store));
+    }
+    return new TaskMap<>((TaskColumn) requireNonNull(columnsByName.get(columnName)), keyCodec);
   }
 
   /** Returns the values, lists and tables by their column names, which include the suffix. */
@@ -150,7 +116,7 @@ public final class InternalColumns {
     } else if (name.endsWith(LIST_SUFFIX + CollectionColumn.NAME_SUFFIX) || isTable(name)) {
       return new CollectionColumn(store, name);
     }
-    return name.endsWith(ENTRIES_SUFFIX) ? new SharedColumn(store) : null;
+    return name.endsWith(TASK_MAP_SUFFIX) ? new TaskColumn(store) : null;
   }
 
   boolean isRemovedColumn(String name) {

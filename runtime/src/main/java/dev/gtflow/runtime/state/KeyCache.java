@@ -76,7 +76,7 @@ final class KeyCache {
     restored.dropRetiredColumns();
     isComplete = restored.runs().isEmpty();
     timerIndexes.forEach(index -> index.restoreIndex(restored));
-    store.hasState(SharedColumn.KEY.getArray());
+    store.hasState(ReservedKeys.TASK_STATE.getArray());
     isBlind = true;
   }
 
@@ -127,9 +127,7 @@ final class KeyCache {
   boolean tryLoadKey(int slot, Text key) {
     if (isComplete) {
       return false;
-    } else if (isBlind
-        && !freedKeyHashes.get(hashKey(key))
-        && !InternalColumns.isReplicatedKey(key)) {
+    } else if (isBlind && !freedKeyHashes.get(hashKey(key)) && !ReservedKeys.isReplicated(key)) {
       // Another predecessor may have had other content for a replicated key.
       storedSlots.add(slot);
       return false;

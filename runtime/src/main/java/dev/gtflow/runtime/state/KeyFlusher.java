@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 final class KeyFlusher {
   private static final Text NO_SUBKEY = Text.of("");
 
-  /** Stands for {@link TimerIndex#KEY}, which has no slot. */
+  /** Stands for {@link ReservedKeys#TIMER_INDEX}, which has no slot. */
   private static final int INDEX_SLOT = Integer.MAX_VALUE;
 
   private static final int PREFETCH_KEY_COUNT = 64;
@@ -86,7 +86,7 @@ final class KeyFlusher {
       long entry = order[index];
       int hash = unpackHash(entry);
       if ((int) entry == INDEX_SLOT) {
-        writer.startKey(hash, toBytes(TimerIndex.KEY));
+        writer.startKey(hash, toBytes(ReservedKeys.TIMER_INDEX));
         timerChanges.forEach((columnId, changes) -> changes.writeEntries(writer, columnId));
       } else {
         writeKey((int) entry, hash);
@@ -103,7 +103,7 @@ final class KeyFlusher {
   /** Returns (hash, slot) pairs in the order of runs. */
   private long[] sortSlots(BitSet slots) {
     long[] order = new long[slots.cardinality() + 1];
-    order[0] = packEntry(stored.computeHash(TimerIndex.KEY), INDEX_SLOT);
+    order[0] = packEntry(stored.computeHash(ReservedKeys.TIMER_INDEX), INDEX_SLOT);
     int count = 1;
     for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
       Text key = table.getKey(slot);
@@ -115,7 +115,10 @@ final class KeyFlusher {
       if (end - start > 1) {
         int hash = unpackHash(order[start]);
         PrefixSort.sortEntries(
-            order, start, end, slot -> slot == INDEX_SLOT ? TimerIndex.KEY : table.getKey(slot));
+            order,
+            start,
+            end,
+            slot -> slot == INDEX_SLOT ? ReservedKeys.TIMER_INDEX : table.getKey(slot));
         for (int index = start; index < end; index++) {
           order[index] = packEntry(hash, (int) order[index]);
         }

@@ -46,7 +46,7 @@ public final class KeyScan {
   /** Visits the keys of which each task has a copy, and reads only the runs' first hash. */
   public static KeyScan ofReplicatedKeys(KeyedStore store) {
     return new KeyScan(
-        store, store.cache.getStoredKeys().getReservedHashes(), InternalColumns::isReplicatedKey);
+        store, store.cache.getStoredKeys().getReservedHashes(), ReservedKeys::isReplicated);
   }
 
   /** Selects the next key only for reading, or returns false at the end. */

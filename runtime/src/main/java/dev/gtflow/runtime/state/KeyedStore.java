@@ -165,12 +165,15 @@ public final class KeyedStore {
     return column;
   }
 
-  public SharedColumn createSharedEntries(String name) {
-    return addColumn(name, new SharedColumn(this));
-  }
-
-  public SharedColumn getSharedEntries(String name) {
-    return (SharedColumn) columns.getColumn(name);
+  /**
+   * Returns the task-level map {@code name}. The first call must precede {@link #open}. Unlike with
+   * {@link InternalColumns#getTaskMap}, a store that lacks the map cannot restore this one's log.
+   */
+  public <K> TaskMap<K> getTaskMap(String name, Codec<K> keyCodec) {
+    if (!columns.isDeclared(name)) {
+      addColumn(name, new TaskColumn(this));
+    }
+    return new TaskMap<>((TaskColumn) columns.getColumn(name), keyCodec);
   }
 
   public CountColumn createCount(String name) {
@@ -220,6 +223,10 @@ public final class KeyedStore {
     }
     selectSlot(slot < 0 ? ~slot : slot);
     return slot < 0 || cache.takeNewFlag(slot);
+  }
+
+  void selectKey(Text key) {
+    selectKey(key.getArray(), key.getOffset(), key.getLength());
   }
 
   /** Returns whether any stage has state for an encoded key, without selecting it. */

@@ -43,7 +43,7 @@ final class ReplicatedTable<V> implements VersionTable<V> {
   @Override
   public void addVersion(byte[] tableKey, long timeMillis, V version) {
     long id = UUID.nameUUIDFromBytes(codec.encode(version)).getMostSignificantBits();
-    selectKey(InternalColumns.createReplicatedKey(tableKey));
+    store.selectKey(ReservedKeys.createReplicatedKey(tableKey));
     versions.put(~timeMillis, id, version);
   }
 
@@ -51,7 +51,7 @@ final class ReplicatedTable<V> implements VersionTable<V> {
   public List<V> findVersions(byte[] tableKey, long timeMillis) {
     int activeSlot = store.currentSlot;
     store.cache.getMeter().countAccesses(1);
-    selectKey(InternalColumns.createReplicatedKey(tableKey));
+    store.selectKey(ReservedKeys.createReplicatedKey(tableKey));
     List<Text> encoded = new ArrayList<>(1);
     EntryScan scan = column.createScan(~timeMillis, Long.MAX_VALUE);
     EntryScan.Entry first = scan.readNext();
@@ -77,7 +77,7 @@ final class ReplicatedTable<V> implements VersionTable<V> {
         continue;
       }
       Text key = store.getCurrentKey().copy();
-      byte[] tableKey = InternalColumns.getUnreservedKey(key);
+      byte[] tableKey = ReservedKeys.removePrefix(key);
       List<OrderedMapState.Entry<Long, V>> matches = new ArrayList<>();
       versions.forEachInRange(
           Long.MIN_VALUE,
@@ -88,15 +88,11 @@ final class ReplicatedTable<V> implements VersionTable<V> {
             }
           });
       for (OrderedMapState.Entry<Long, V> entry : matches) {
-        selectKey(key);
+        store.selectKey(key);
         versions.remove(entry.position(), entry.id());
         removed.add(entry.value());
       }
     }
     return removed;
-  }
-
-  private void selectKey(Text key) {
-    store.selectKey(key.getArray(), key.getOffset(), key.getLength());
   }
 }

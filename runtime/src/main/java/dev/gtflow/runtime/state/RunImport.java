@@ -28,12 +28,11 @@ final class RunImport {
     return importReplicatedKeys()
         .thenCompose(
             imported ->
-                importKeys(
-                    hashes, key -> !InternalColumns.isReservedKey(key) && log.isImportedKey(key)));
+                importKeys(hashes, key -> !ReservedKeys.isReserved(key) && log.isImportedKey(key)));
   }
 
   CompletableFuture<Void> importReplicatedKeys() {
-    return importKeys(source.getReservedHashes(), InternalColumns::isReplicatedKey);
+    return importKeys(source.getReservedHashes(), ReservedKeys::isReplicated);
   }
 
   private CompletableFuture<Void> importKeys(HashRange hashes, Predicate<Text> isImported) {

@@ -86,8 +86,8 @@ final class RunSharing {
     while (hasKey && (isEmpty || writer.getByteCount() < maxFlushBytes)) {
       hasKey = keys.next();
       if (hasKey
-          && InternalColumns.isReservedKey(toText(keys.getKey()))
-          && !toText(keys.getKey()).equals(TimerIndex.KEY)) {
+          && ReservedKeys.isReserved(toText(keys.getKey()))
+          && !toText(keys.getKey()).equals(ReservedKeys.TIMER_INDEX)) {
         writer.startKey(keys.getHash(), keys.getKey());
         writer.deleteKey();
         isEmpty = false;
@@ -110,7 +110,10 @@ final class RunSharing {
   CompletableFuture<Void> copyTimers() {
 
     EntryCursor entries =
-        parent.runs().openKeyCursor(parent.computeHash(TimerIndex.KEY), toBytes(TimerIndex.KEY));
+        parent
+            .runs()
+            .openKeyCursor(
+                parent.computeHash(ReservedKeys.TIMER_INDEX), toBytes(ReservedKeys.TIMER_INDEX));
     StoredKeys own = store.cache.getStoredKeys();
     return store
         .getLog()
@@ -121,7 +124,7 @@ final class RunSharing {
   /** Returns whether entries may remain. */
   private boolean flushTimerEntries(EntryCursor entries, StoredKeys own) {
     RunWriter writer = own.runs().startFlush();
-    writer.startKey(own.computeHash(TimerIndex.KEY), toBytes(TimerIndex.KEY));
+    writer.startKey(own.computeHash(ReservedKeys.TIMER_INDEX), toBytes(ReservedKeys.TIMER_INDEX));
     boolean hasEntry = true;
     boolean isEmpty = true;
     while (hasEntry && (isEmpty || writer.getByteCount() < maxFlushBytes)) {
@@ -153,7 +156,7 @@ final class RunSharing {
         break;
       }
       Text key = toText(entries.getKey());
-      if (InternalColumns.isReservedKey(key) || !store.getLog().isImportedKey(key)) {
+      if (ReservedKeys.isReserved(key) || !store.getLog().isImportedKey(key)) {
         entries.skipKey();
         continue;
       }

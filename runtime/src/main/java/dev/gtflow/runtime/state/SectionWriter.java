@@ -196,9 +196,9 @@ final class SectionWriter {
 
   private void writeKey(int slot) {
     if (columns.hasCellChanges(slot) || hasRowChanges(slot)) {
-      // A restore loads the shared key, which may be large, before the tail.
+      // A restore loads the task-level state before the tail, so its updates can be partial.
       writeKeyUpdate(
-          slot, !loggedSlots.contains(slot) && !table.getKey(slot).equals(SharedColumn.KEY));
+          slot, !loggedSlots.contains(slot) && !table.getKey(slot).equals(ReservedKeys.TASK_STATE));
       loggedSlots.add(slot);
       cache.markDirty(slot);
     }

@@ -54,8 +54,8 @@ final class StateReplay {
   }
 
   boolean isImportedKey(Text key) {
-    return InternalColumns.isReservedKey(key)
-        ? InternalColumns.isReplicatedKey(key)
+    return ReservedKeys.isReserved(key)
+        ? ReservedKeys.isReplicated(key)
         : isLocalHash.test(
             Partitioner.computeRoutingHash(key.getArray(), key.getOffset(), key.getLength()));
   }

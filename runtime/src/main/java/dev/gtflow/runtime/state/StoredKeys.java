@@ -51,7 +51,7 @@ record StoredKeys(RunStore runs, ColumnIds ids, Conversions conversions) {
   /** The keys that belong to the task itself have the first hash of its range. */
   int computeHash(Text key) {
     int hash = Partitioner.computeRoutingHash(key.getArray(), key.getOffset(), key.getLength());
-    return runs.getRange().containsHash(hash) && !InternalColumns.isReservedKey(key)
+    return runs.getRange().containsHash(hash) && !ReservedKeys.isReserved(key)
         ? hash
         : (int) runs.getRange().start();
   }

@@ -14,15 +14,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored deadlines of one timer, as entries (deadline, key) under {@link #KEY}. Every key that
- * is not in memory has its entry. Consuming an entry loads its key, which is then dirty, so the
- * next flush can delete all consumed entries and write those that still hold again.
+ * The stored deadlines of one timer, as entries (deadline, key) under {@link
+ * ReservedKeys#TIMER_INDEX}. Every key that is not in memory has its entry. Consuming an entry
+ * loads its key, which is then dirty, so the next flush can delete all consumed entries and write
+ * those that still hold again.
  *
  * <p>A replay does not read a key's stored deadline, so it may leave an obsolete entry. That costs
  * one lookup when it is consumed.
  */
 final class TimerIndex {
-  static final Text KEY = InternalColumns.createReservedKey(1, new byte[0]);
 
   private static final long NONE = Long.MAX_VALUE;
   private static final int ENTRIES_PER_READ = 64;
@@ -72,8 +72,8 @@ final class TimerIndex {
         stored
             .runs()
             .openCursor(
-                stored.computeHash(KEY),
-                toBytes(KEY),
+                stored.computeHash(ReservedKeys.TIMER_INDEX),
+                toBytes(ReservedKeys.TIMER_INDEX),
                 stored.ids().getId(columnName),
                 consumedEnd == null ? Bytes.EMPTY : consumedEnd,
                 null);

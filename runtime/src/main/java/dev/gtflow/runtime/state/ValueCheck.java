@@ -51,7 +51,7 @@ public final class ValueCheck {
       if (importedKey != null && !importedKey.equals(key)) {
         checkKey(importedKey);
       }
-      importedKey = key == null || key.equals(TimerIndex.KEY) ? null : key;
+      importedKey = key == null || key.equals(ReservedKeys.TIMER_INDEX) ? null : key;
       if (importedKey == null) {
         cursor.skipKey();
       } else {

@@ -2,10 +2,9 @@ package dev.gtflow.runtime.task;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
-import dev.gtflow.api.codec.Text;
 import dev.gtflow.runtime.state.IdleTimerColumn;
 import dev.gtflow.runtime.state.KeyedStore;
-import dev.gtflow.runtime.state.SharedColumn;
+import dev.gtflow.runtime.state.TaskMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -34,8 +33,8 @@ final class InputInterruptions {
 
   private static final Codec<Interval> INTERVAL_CODEC = Codecs.ofRecord(Interval.class);
 
-  /** Each name is an interval, so a repartitioning gives the union of the old tasks' intervals. */
-  private final SharedColumn entries;
+  /** A repartitioning gives the union of the old tasks' intervals. */
+  private final TaskMap<Interval> storedIntervals;
 
   private final KeyedStore store;
   private final String taskName;
@@ -48,14 +47,12 @@ final class InputInterruptions {
   InputInterruptions(KeyedStore store, String taskName) {
     this.taskName = taskName;
     this.store = store;
-    entries = store.getInternalColumns().createSharedEntries("#interruptions");
+    storedIntervals = store.getInternalColumns().getTaskMap("#interruptions", INTERVAL_CODEC);
   }
 
   void finishRestore() {
     polledUntilMillis = OPEN_END;
-    for (Text name : entries.copyEntries().keySet()) {
-      Interval interval =
-          INTERVAL_CODEC.decode(name.getArray(), name.getOffset(), name.getLength());
+    for (Interval interval : storedIntervals.listKeys()) {
       if (interval.endMillis == OPEN_END) {
         polledUntilMillis = Math.min(polledUntilMillis, interval.startMillis);
       } else {
@@ -179,15 +176,7 @@ final class InputInterruptions {
   }
 
   private void writeIntervals(List<Interval> intervals) {
-    List<Text> names =
-        intervals.stream()
-            .map(INTERVAL_CODEC::encode)
-            .map(bytes -> Text.wrap(bytes, 0, bytes.length))
-            .toList();
-    entries.copyEntries().keySet().stream()
-        .filter(name -> !names.contains(name))
-        .forEach(name -> entries.setEntry(name, null));
-    names.forEach(name -> entries.setEntry(name, 0L));
-    hasStoredEntries = !names.isEmpty();
+    storedIntervals.replaceKeys(intervals);
+    hasStoredEntries = !intervals.isEmpty();
   }
 }

@@ -17,7 +17,6 @@ import dev.gtflow.protocol.admin.EventTimeProgress;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.chain.EventTimeChain.Reading;
-import dev.gtflow.runtime.state.SharedColumn;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -252,17 +251,15 @@ class EventTimeStateTest {
   void theBroadcastRowsOfAnEarlierReleaseMoveToTheTable() {
     EventTimeChain task = createBroadcastJoin(Reading::key);
     byte[] row = new EventCodec<>(READINGS).encode(new Event<>(1, new Reading("a", 1, "tariff")));
-    task.store
-        .getSharedEntries(MarkTracker.COLUMN_NAME)
-        .setEntry(
-            new EventTimeEntry(EventTimeEntry.Kind.ROW, "join", 0, 0, 0, row).encodeName(), 0L);
+    EventTimeEntry.getMap(task.store)
+        .put(new EventTimeEntry(EventTimeEntry.Kind.ROW, "join", 0, 0, 0, row), 0L);
     for (int restartCount = 0; restartCount < 2; restartCount++) {
       task.restart();
       task.runUntilIdle();
     }
 
-    assertThat(task.store.getSharedEntries(MarkTracker.COLUMN_NAME).copyEntries().keySet())
-        .noneMatch(name -> EventTimeEntry.decodeName(name).kind() == EventTimeEntry.Kind.ROW);
+    assertThat(EventTimeEntry.getMap(task.store).listKeys())
+        .noneMatch(entry -> entry.kind() == EventTimeEntry.Kind.ROW);
     assertThat(joinKeys(task, "a")).containsExactly("tariff");
   }
 
@@ -348,9 +345,11 @@ class EventTimeStateTest {
     previous.sendMark(0, 1);
     previous.runUntilIdle();
     // That level stored no horizon, and did not record its passes over the keys.
-    SharedColumn passes =
-        previous.store.getInternalColumns().getSharedEntries("unique/#update-pass");
-    passes.copyEntries().keySet().forEach(name -> passes.setEntry(name, null));
+    previous
+        .store
+        .getInternalColumns()
+        .getTaskMap("unique/#update-pass", Codecs.BYTES)
+        .replaceKeys(List.of());
     for (int index = 0; index < 1000; index++) {
       byte[] key = Codecs.STRING.encode("k" + index);
       previous.store.selectKey(key, 0, key.length);

@@ -12,11 +12,12 @@ class InternalColumnsTest {
   @Test
   void aRestoreSkipsAColumnThatAnUpgradeHasRemoved() {
     KeyedStore previous = createStore(1);
-    SharedColumn entries = previous.getInternalColumns().createSharedEntries("#interruptions");
+    TaskMap<String> entries =
+        previous.getInternalColumns().getTaskMap("#interruptions", Codecs.STRING);
     ValueState<String> previousValue = openValue(previous);
     previous.selectKey(new byte[1], 0, 1);
     previousValue.set("balance");
-    entries.setEntry(Text.of("interval"), 0L);
+    entries.put("interval", 0);
     KeyedStore store = createStore(2);
     ValueState<String> value = openValue(store);
 

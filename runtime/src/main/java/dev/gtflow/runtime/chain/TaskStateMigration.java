@@ -1,13 +1,12 @@
 package dev.gtflow.runtime.chain;
 
 import dev.gtflow.api.codec.Schema;
-import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.internal.evolution.MigrationRules;
 import dev.gtflow.api.internal.evolution.SchemaResolver;
 import dev.gtflow.api.internal.evolution.ValueConverter;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.runtime.state.KeyedStore;
-import dev.gtflow.runtime.state.SharedColumn;
+import dev.gtflow.runtime.state.TaskMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,21 +14,20 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** The part of a {@link StateMigration} that converts what belongs to a task and not to a key. */
-final class SharedEntryMigration {
+final class TaskStateMigration {
   /** A stage of the old task that the new one continues. */
   private record StagePair(Stage from, Stage to, List<ValueConverter> inputConverters) {}
 
-  private final SharedColumn eventTimeEntries;
+  private final TaskMap<EventTimeEntry> eventTimeEntries;
 
-  private final SharedColumn regroupings;
+  private final TaskMap<String> regroupings;
   private final KeyedStore target;
   private final MigrationRules rules;
   private final Map<String, StagePair> pairsByOldName = new HashMap<>();
 
-  SharedEntryMigration(KeyedStore source, KeyedStore target, MigrationRules rules) {
-    eventTimeEntries = source.createSharedEntries(MarkTracker.COLUMN_NAME);
-    Regroupings.createObsoleteColumns(source);
-    regroupings = source.getInternalColumns().createSharedEntries(Regroupings.COLUMN_NAME);
+  TaskStateMigration(KeyedStore source, KeyedStore target, MigrationRules rules) {
+    eventTimeEntries = EventTimeEntry.getMap(source);
+    regroupings = Regroupings.getMap(source);
     this.target = target;
     this.rules = rules;
   }
@@ -47,26 +45,17 @@ final class SharedEntryMigration {
   }
 
   void convertEntries(Runnable afterEntry) {
-    for (Map.Entry<Text, Long> stored : eventTimeEntries.copyEntries().entrySet()) {
-      EventTimeEntry entry = EventTimeEntry.decodeName(stored.getKey());
+    for (Map.Entry<EventTimeEntry, Long> stored : eventTimeEntries.listEntries()) {
       for (StagePair pair : pairsByOldName.values()) {
-        convertEventTimeEntry(entry, pair)
+        convertEventTimeEntry(stored.getKey(), pair)
             .ifPresent(
-                converted ->
-                    target
-                        .getSharedEntries(MarkTracker.COLUMN_NAME)
-                        .setEntry(converted.encodeName(), stored.getValue()));
+                converted -> EventTimeEntry.getMap(target).put(converted, stored.getValue()));
       }
       afterEntry.run();
     }
-    regroupings
-        .copyEntries()
-        .forEach(
-            (name, endMillis) ->
-                target
-                    .getInternalColumns()
-                    .getSharedEntries(Regroupings.COLUMN_NAME)
-                    .setEntry(name, endMillis));
+    for (Map.Entry<String, Long> stored : regroupings.listEntries()) {
+      Regroupings.getMap(target).put(stored.getKey(), stored.getValue());
+    }
   }
 
   /** Drops the marks of channels, which the new senders state again. */
