@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /** The named columns of a store, numbered with the row columns first. */
 final class ColumnSet {
@@ -14,9 +15,14 @@ final class ColumnSet {
   final List<RowValueState<?>> rowValues = new ArrayList<>();
   private final List<String> names = new ArrayList<>();
   private final Map<String, UpdatedColumn> deferredColumnsByName = new HashMap<>();
+
+  /** For other threads, which must not read the lists to which the task's thread adds columns. */
+  private final Map<String, Column> columnsByName = new ConcurrentSkipListMap<>();
+
   private int valuesStartWord;
 
   void addColumn(String name, Column column) {
+    columnsByName.put(name, column);
     if (column instanceof RowColumn<?> rowColumn) {
       names.add(rowColumns.size(), name);
       rowColumns.add(rowColumn);
@@ -76,13 +82,19 @@ final class ColumnSet {
     return names;
   }
 
+  /** Any thread may call this. */
+  Map<String, Column> getColumnsByName() {
+    return columnsByName;
+  }
+
+  /** Any thread may call this. */
   Column getColumn(String name) {
-    int index = names.indexOf(name);
-    if (index < 0) {
+    Column column = columnsByName.get(name);
+    if (column == null) {
       throw new IllegalStateException(
           "the checkpoint has state \"" + name + "\", but the job declares only " + names);
     }
-    return getColumn(index);
+    return column;
   }
 
   Column getColumn(int index) {

@@ -37,6 +37,11 @@ final class DeadlineQueue {
     return size == 0 ? Long.MAX_VALUE : deadlines[0];
   }
 
+  /** Returns whether any slot has a deadline of at most {@code timeMillis}. */
+  boolean hasDueSlot(long timeMillis) {
+    return size > 0 && deadlines[0] <= timeMillis;
+  }
+
   int getFirstSlot() {
     return slots[0];
   }

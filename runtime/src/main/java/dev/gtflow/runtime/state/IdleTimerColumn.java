@@ -105,7 +105,7 @@ public final class IdleTimerColumn implements IdleTimer, TimerQueue, SlotTimer {
   }
 
   private boolean hasDueSlot(long timeMillis) {
-    while (queue.getFirstDeadline() <= timeMillis) {
+    while (queue.hasDueSlot(timeMillis)) {
       int slot = queue.getFirstSlot();
       long deadline = row.getField(slot, Field.DEADLINE_MILLIS);
       if (deadline == queue.getFirstDeadline()) {

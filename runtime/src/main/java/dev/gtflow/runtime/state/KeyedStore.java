@@ -348,9 +348,9 @@ public final class KeyedStore {
   /** Returns the element count of each list state, over all keys. Any thread may call this. */
   public Map<String, Long> getListSizes() {
     Map<String, Long> sizes = new LinkedHashMap<>();
-    for (String name : columns.getNames()) {
-      if (columns.getColumn(name) instanceof ListColumn<?> list) {
-        sizes.put(name, list.countElements());
+    for (Map.Entry<String, Column> column : columns.getColumnsByName().entrySet()) {
+      if (column.getValue() instanceof ListColumn<?> list) {
+        sizes.put(column.getKey(), list.countElements());
       }
     }
     return sizes;

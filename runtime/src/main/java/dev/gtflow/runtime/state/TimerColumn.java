@@ -99,15 +99,14 @@ public final class TimerColumn extends UpdatedColumn
   /** The result is exact, so this may load keys. */
   @Override
   public long getNextDeadline() {
-    while (storedIndex.getFirstDeadline() < queue.getFirstDeadline()) {
-      storedIndex.consumeEntries();
-    }
+    loadEarliestKey();
     return queue.getFirstDeadline();
   }
 
   @Override
   public boolean trySelectDueKey(long timeMillis) {
-    if (getNextDeadline() > timeMillis) {
+    loadEarliestKey();
+    if (!queue.hasDueSlot(timeMillis)) {
       return false;
     }
 
@@ -141,6 +140,12 @@ public final class TimerColumn extends UpdatedColumn
   @Override
   public void discard(int slot) {
     queue.remove(slot);
+  }
+
+  private void loadEarliestKey() {
+    while (storedIndex.getFirstDeadline() < queue.getFirstDeadline()) {
+      storedIndex.consumeEntries();
+    }
   }
 
   private void putDeadline(int slot, long deadline) {

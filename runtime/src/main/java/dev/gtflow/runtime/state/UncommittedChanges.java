@@ -23,6 +23,7 @@ final class UncommittedChanges {
   private long rowBytes;
   private long inFlightBytes;
   private long publishedBytes;
+  private boolean isClosed;
 
   UncommittedChanges(StateMemory memory) {
     this.memory = memory;
@@ -63,12 +64,14 @@ final class UncommittedChanges {
             && memory.getUncommittedBytes().get() > memory.getLimitBytes() / NODE_LIMIT_DIVISOR);
   }
 
+  /** Sections in flight may still become durable, and must then add nothing to the node's sum. */
   void close() {
     publishBytes(0);
+    isClosed = true;
   }
 
   private void publishBytes(long byteCount) {
-    if (byteCount != publishedBytes) {
+    if (byteCount != publishedBytes && !isClosed) {
       memory.getUncommittedBytes().addAndGet(byteCount - publishedBytes);
       publishedBytes = byteCount;
     }
