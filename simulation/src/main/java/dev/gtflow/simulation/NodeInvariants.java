@@ -3,7 +3,7 @@ package dev.gtflow.simulation;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.runtime.monitor.TaskState;
 import dev.gtflow.runtime.monitor.TaskStatus;
-import dev.gtflow.runtime.state.StateMemory;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import java.util.List;
 import java.util.function.BiConsumer;
 

@@ -24,7 +24,7 @@ import dev.gtflow.runtime.chain.ChainOutput;
 import dev.gtflow.runtime.chain.OperatorChain;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.state.KeyedStore;
-import dev.gtflow.runtime.state.StateMemory;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;

@@ -9,7 +9,7 @@ import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.runtime.state.KeyedStore;
-import dev.gtflow.runtime.state.StateMemory;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import java.util.List;
 import java.util.stream.IntStream;
 

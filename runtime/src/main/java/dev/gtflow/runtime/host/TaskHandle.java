@@ -18,7 +18,7 @@ import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.node.TaskErrors;
 import dev.gtflow.runtime.spec.TaskPhase;
 import dev.gtflow.runtime.spec.TaskSpec;
-import dev.gtflow.runtime.state.StateMemory;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import dev.gtflow.runtime.task.Milestone;
 import dev.gtflow.runtime.task.Task;
 import dev.gtflow.runtime.task.TaskContext;

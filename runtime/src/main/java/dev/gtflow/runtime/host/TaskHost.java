@@ -19,7 +19,7 @@ import dev.gtflow.runtime.node.TaskErrors;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.runtime.spec.TaskSpec;
-import dev.gtflow.runtime.state.StateMemory;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,6 +2,8 @@ package dev.gtflow.runtime.state;
 
 import dev.gtflow.runtime.run.RunStore;
 import dev.gtflow.runtime.run.read.EntryCursor;
+import dev.gtflow.runtime.state.format.ColumnIds;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,102 +1,94 @@
 package dev.gtflow.runtime.state;
 
-import dev.gtflow.api.codec.Codecs;
-import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
-import dev.gtflow.api.codec.Text;
+import dev.gtflow.runtime.state.table.SlotSet;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** A column whose content is one array, its cell, for each key that has any. */
-abstract class CellColumn extends UpdatedColumn implements UndoableColumn {
-  private static final int CACHE_LINE_BYTES = 64;
-  private static final int MAX_PREFETCHED_BYTES = 512;
+/**
+ * A column whose content for a key, its <em>cell</em>, lies outside the key's row. It tracks its
+ * changed slots, and writes an update for each.
+ */
+abstract class CellColumn implements Column {
+  final KeyedStore store;
+  private final SlotSet changedSlots = new SlotSet();
 
-  final SlotArray<byte[]> cells = new SlotArray<>();
-
-  private int useCount;
+  private final AtomicLong totalSize = new AtomicLong();
+  private @Nullable Runnable activation;
 
   CellColumn(KeyedStore store) {
-    super(store);
+    this.store = store;
   }
 
-  final byte @Nullable [] findCurrentCell() {
-    byte[] cell = cells.get(store.currentSlot);
-    if (cell != null) {
-      useCount++;
-    }
-    return cell;
-  }
+  abstract void writeCell(int slot, boolean isFull, Encoder encoder);
 
-  @SuppressWarnings("ReferenceEquality") // Cells are changed in place.
-  final void setCell(int slot, byte @Nullable [] cell) {
-    byte[] previous = cells.get(slot);
-    if (previous != cell) {
-      store.account.addBytes(SlotArray.estimateBytes(cell) - SlotArray.estimateBytes(previous));
-      cells.set(slot, cell);
-    }
-  }
-
-  @Override
-  public final byte @Nullable [] viewCell(int slot) {
-    return cells.get(slot);
-  }
-
-  @Override
-  public byte @Nullable [] swapCell(int slot, byte @Nullable [] cell) {
-    byte[] previous = cells.get(slot);
-    cells.set(slot, cell);
-    return previous;
-  }
-
-  /** Prefetches only if a good share of the previous batch has used this column. */
-  @Override
+  /** Loads the content of the slots into the cache, and returns an arbitrary sum of it. */
   long prefetchCells(int[] slots, int slotCount) {
-    long bits = 0;
-    if (useCount > slotCount / 4) {
-      bits = loadCells(slots, slotCount);
-    }
-    useCount = 0;
-    return bits;
+    return 0;
   }
 
-  private long loadCells(int[] slots, int slotCount) {
-    long bits = 0;
-    for (int index = 0; index < slotCount; index++) {
-      byte[] bytes = cells.get(slots[index]);
-      bits += bytes == null ? 0 : bytes.length;
+  /** Like {@link #prefetchCells}, for slots that are about to be written. */
+  long prefetchChanges(int[] slots, int slotCount) {
+    return 0;
+  }
+
+  /** Returns the entry count of a list or map column, over all keys. Any thread may call this. */
+  final long getTotalSize() {
+    return totalSize.get();
+  }
+
+  final void addToTotalSize(long amount) {
+    totalSize.setOpaque(totalSize.getPlain() + amount);
+  }
+
+  /** Returns whether a full update must include this column. */
+  boolean hasContent(int slot) {
+    return !isEmpty(slot);
+  }
+
+  /** Returns whether the slot holds state of the whole task, so that it must stay in memory. */
+  boolean pinsKey(int slot) {
+    return false;
+  }
+
+  /** Frees copies of what runs hold, while the store uses more than {@code targetBytes}. */
+  void evictEntries(long targetBytes) {}
+
+  /** Returns about how much more {@link #evictEntries} could free after a flush. */
+  long getUnflushedEntryBytes() {
+    return 0;
+  }
+
+  void recordFlush() {}
+
+  /** Frees the memory of the slots from {@code slotLimit} on, which are all free. */
+  void trimSlots(int slotLimit) {}
+
+  /** Keeps this column out of its store until {@link #activate} runs {@code action}. */
+  final void deferActivation(Runnable action) {
+    activation = action;
+  }
+
+  final void activate() {
+    if (activation != null) {
+      activation.run();
+      activation = null;
     }
-    for (int index = 0; index < slotCount; index++) {
-      byte[] bytes = cells.get(slots[index]);
-      if (bytes != null) {
-        for (int position = Math.min(bytes.length, MAX_PREFETCHED_BYTES) - 1;
-            position >= 0;
-            position -= CACHE_LINE_BYTES) {
-          bits += bytes[position];
-        }
-      }
-    }
-    return bits;
+  }
+
+  final void markChanged(int slot) {
+    activate();
+    changedSlots.add(slot);
+    store.markCellChanged(slot);
+  }
+
+  final boolean hasChanges(int slot) {
+    return changedSlots.contains(slot);
   }
 
   @Override
-  public final boolean isEmpty(int slot) {
-    return cells.get(slot) == null;
-  }
-
-  @Override
-  void trimSlots(int slotLimit) {
-    cells.trim(slotLimit);
-  }
-
-  static void writeOptionalBytes(Encoder encoder, @Nullable Text value) {
-    encoder.writeUnsigned(value == null ? 0 : value.getLength() + 1L);
-    if (value != null) {
-      Codecs.TEXT.writeRecord(encoder, value);
-    }
-  }
-
-  static @Nullable Text readOptionalBytes(Decoder decoder) {
-    int length = (int) decoder.readUnsigned() - 1;
-    return length < 0 ? null : decoder.readRaw(length);
+  public final void writeUpdate(int slot, boolean isFull, Encoder encoder) {
+    changedSlots.remove(slot);
+    writeCell(slot, isFull, encoder);
   }
 }

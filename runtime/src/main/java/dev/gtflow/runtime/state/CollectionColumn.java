@@ -7,6 +7,8 @@ import dev.gtflow.runtime.collection.EntryScan;
 import dev.gtflow.runtime.collection.LargeCollection;
 import dev.gtflow.runtime.collection.StoredEntries;
 import dev.gtflow.runtime.collection.Subkeys;
+import dev.gtflow.runtime.state.table.SlotArray;
+import dev.gtflow.runtime.state.table.SlotSet;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -16,7 +18,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link LargeCollection} for each key that has one. Methods without a slot use the selected. */
-final class CollectionColumn extends UpdatedColumn implements ConvertibleColumn {
+final class CollectionColumn extends CellColumn implements ConvertibleColumn {
   /** Appended to the name of a map or list state, it names the column of its large collections. */
   static final String NAME_SUFFIX = "#large";
 

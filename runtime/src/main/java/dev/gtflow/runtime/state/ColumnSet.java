@@ -10,11 +10,11 @@ import java.util.concurrent.ConcurrentSkipListMap;
 /** The named columns of a store, numbered with the row columns first. */
 final class ColumnSet {
   final List<RowColumn<?>> rowColumns = new ArrayList<>();
-  final List<UpdatedColumn> cellColumns = new ArrayList<>();
+  final List<CellColumn> cellColumns = new ArrayList<>();
 
   final List<RowValueState<?>> rowValues = new ArrayList<>();
   private final List<String> names = new ArrayList<>();
-  private final Map<String, UpdatedColumn> deferredColumnsByName = new HashMap<>();
+  private final Map<String, CellColumn> deferredColumnsByName = new HashMap<>();
 
   /** For other threads, which must not read the lists to which the task's thread adds columns. */
   private final Map<String, Column> columnsByName = new ConcurrentSkipListMap<>();
@@ -28,19 +28,19 @@ final class ColumnSet {
       rowColumns.add(rowColumn);
     } else {
       names.add(name);
-      cellColumns.add((UpdatedColumn) column);
+      cellColumns.add((CellColumn) column);
     }
   }
 
   /** Adds {@code column} when it is first written or restored, so that it costs nothing before. */
-  void deferColumn(String name, UpdatedColumn column) {
+  void deferColumn(String name, CellColumn column) {
     deferredColumnsByName.put(name, column);
     column.deferActivation(() -> addColumn(name, column));
   }
 
   /** Adds the column that stored data names, if it was deferred. */
   void activateColumn(String name) {
-    UpdatedColumn column = deferredColumnsByName.get(name);
+    CellColumn column = deferredColumnsByName.get(name);
     if (column != null) {
       column.activate();
     }
@@ -109,7 +109,7 @@ final class ColumnSet {
         return false;
       }
     }
-    for (UpdatedColumn column : cellColumns) {
+    for (CellColumn column : cellColumns) {
       if (!column.isEmpty(slot)) {
         return false;
       }
@@ -130,23 +130,23 @@ final class ColumnSet {
 
   void setTotals(Map<String, Long> totals) {
     for (int index = 0; index < cellColumns.size(); index++) {
-      UpdatedColumn column = cellColumns.get(index);
+      CellColumn column = cellColumns.get(index);
       column.addToTotalSize(
           totals.getOrDefault(names.get(rowColumns.size() + index), 0L) - column.getTotalSize());
     }
   }
 
-  /** See {@link UpdatedColumn#prefetchChanges}. */
+  /** See {@link CellColumn#prefetchChanges}. */
   long prefetchChanges(int[] slots, int slotCount) {
     long bits = 0;
-    for (UpdatedColumn column : cellColumns) {
+    for (CellColumn column : cellColumns) {
       bits += column.prefetchChanges(slots, slotCount);
     }
     return bits;
   }
 
   boolean hasCellChanges(int slot) {
-    for (UpdatedColumn column : cellColumns) {
+    for (CellColumn column : cellColumns) {
       if (column.hasChanges(slot)) {
         return true;
       }

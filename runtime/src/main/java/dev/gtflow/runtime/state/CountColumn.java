@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * A checkpointed count for a whole task. It is stored under the first key that raised it, so a
  * repartitioning moves it to exactly one task, like any other state.
  */
-public final class CountColumn extends UpdatedColumn implements MetricCounter {
+public final class CountColumn extends CellColumn implements MetricCounter {
   private final TreeMap<Integer, Long> countsBySlot = new TreeMap<>();
   private final AtomicLong total = new AtomicLong();
 

@@ -3,6 +3,7 @@ package dev.gtflow.runtime.state;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.runtime.state.format.OptionalBytes;
 
 /**
  * Reads the map and list updates of sections below version 4, where one column held collections of
@@ -16,7 +17,7 @@ final class EarlierUpdates {
   static boolean tryReadUpdate(Column column, Decoder decoder) {
     if (column instanceof MapColumn<?, ?> map) {
       for (int remaining = decoder.readLength(); remaining > 0; remaining--) {
-        map.replayEntry(Codecs.TEXT.read(decoder), CellColumn.readOptionalBytes(decoder));
+        map.replayEntry(Codecs.TEXT.read(decoder), OptionalBytes.read(decoder));
       }
     } else if (column instanceof ListColumn<?> list) {
       readListUpdate(list.getLargeLists(), decoder);

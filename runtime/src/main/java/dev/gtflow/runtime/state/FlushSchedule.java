@@ -2,6 +2,7 @@ package dev.gtflow.runtime.state;
 
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.runtime.run.RunContext;
+import dev.gtflow.runtime.state.table.KeyTable;
 import java.util.concurrent.TimeUnit;
 
 /** Decides when a store needs a flush before the size of its checkpoint log demands one. */

@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.state;
 
 import dev.gtflow.api.operator.IdleTimer;
+import dev.gtflow.runtime.state.table.DeadlineQueue;
 import java.util.function.LongSupplier;
 
 /**

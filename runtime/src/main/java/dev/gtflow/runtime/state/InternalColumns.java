@@ -8,6 +8,7 @@ import dev.gtflow.api.internal.graph.StateSpec;
 import dev.gtflow.api.internal.operator.VersionTable;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.ValueState;
+import dev.gtflow.runtime.state.format.ReservedKeys;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,7 +28,7 @@ public final class InternalColumns {
 
   private final KeyedStore store;
   private final ColumnSet columns;
-  private final Map<String, UpdatedColumn> columnsByName = new HashMap<>();
+  private final Map<String, CellColumn> columnsByName = new HashMap<>();
   private final Map<String, StateAccessor> accessorsByName = new TreeMap<>();
 
   InternalColumns(KeyedStore store, ColumnSet columns) {
@@ -133,7 +134,7 @@ public final class InternalColumns {
     return declareColumn(name, new ListColumn<>(store, codec, largeLists));
   }
 
-  private <C extends UpdatedColumn> C declareColumn(String name, C column) {
+  private <C extends CellColumn> C declareColumn(String name, C column) {
     columnsByName.put(name, column);
     columns.deferColumn(name, column);
     return column;

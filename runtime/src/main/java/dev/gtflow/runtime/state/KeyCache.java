@@ -1,12 +1,16 @@
 package dev.gtflow.runtime.state;
 
-import static dev.gtflow.runtime.state.StateSection.toText;
+import static dev.gtflow.runtime.state.format.StateSection.toText;
 
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.run.read.EntryCursor;
 import dev.gtflow.runtime.run.read.Lookup;
 import dev.gtflow.runtime.run.read.PagesMissingError;
+import dev.gtflow.runtime.state.format.ReservedKeys;
+import dev.gtflow.runtime.state.format.StoredKeys;
+import dev.gtflow.runtime.state.table.KeyTable;
+import dev.gtflow.runtime.state.table.SlotSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -275,7 +279,7 @@ final class KeyCache {
 
   /** A pinned key holds state of the whole task, which is read without selecting it. */
   boolean isPinned(int slot) {
-    for (UpdatedColumn column : columns.cellColumns) {
+    for (CellColumn column : columns.cellColumns) {
       if (column.pinsKey(slot)) {
         return true;
       }
@@ -286,7 +290,7 @@ final class KeyCache {
   /** Returns the keys that hold a count of the whole task. */
   List<byte[]> listCountingKeys() {
     List<byte[]> keys = new ArrayList<>();
-    for (UpdatedColumn column : columns.cellColumns) {
+    for (CellColumn column : columns.cellColumns) {
       if (column instanceof CountColumn count) {
         count.getSlots().forEach(slot -> keys.add(store.getTable().getKey(slot).toByteArray()));
       }
@@ -300,7 +304,7 @@ final class KeyCache {
       evictionCount++;
       unloadedKeyCount++;
     }
-    for (UpdatedColumn column : columns.cellColumns) {
+    for (CellColumn column : columns.cellColumns) {
       column.addToTotal(slot, 1);
     }
     removeKey(slot);
@@ -314,7 +318,7 @@ final class KeyCache {
     for (RowColumn<?> column : columns.rowColumns) {
       column.discard(slot);
     }
-    for (UpdatedColumn column : columns.cellColumns) {
+    for (CellColumn column : columns.cellColumns) {
       column.discard(slot);
     }
     for (TimerIndex index : timerIndexes) {

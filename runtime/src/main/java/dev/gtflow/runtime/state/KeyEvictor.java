@@ -1,8 +1,11 @@
 package dev.gtflow.runtime.state;
 
-import static dev.gtflow.runtime.state.StateMemory.HEADROOM_DIVISOR;
+import static dev.gtflow.runtime.state.memory.StateMemory.HEADROOM_DIVISOR;
 
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.runtime.state.memory.EvictableStore;
+import dev.gtflow.runtime.state.memory.StateMemory;
+import dev.gtflow.runtime.state.table.KeyTable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -11,7 +14,7 @@ import java.util.List;
  * Keeps a node's stores within its state limit. The largest stores evict their clean keys, by the
  * CLOCK algorithm, and flush when those do not suffice.
  */
-final class KeyEvictor {
+final class KeyEvictor implements EvictableStore {
   /** Each eviction frees this fraction of the limit in advance, so that evictions are rare. */
   private static final int SLACK_DIVISOR = 64;
 
@@ -37,16 +40,15 @@ final class KeyEvictor {
 
   private int nextSlot;
 
-  /** The entries of large collections that a flush would free, or is about to. */
   private volatile long pendingEntryBytes;
 
-  /** Those of the flush that is being stored. */
+  /** The part of {@link #pendingEntryBytes} that belongs to the flush that is being stored. */
   private long storingEntryBytes;
 
   /** Whether all clean keys have been evicted, which only a section or a flush can change. */
   private boolean isExhausted;
 
-  /** Since the last section. */
+  /** Whether this store has asked all others to evict, since its last section. */
   private boolean hasAskedAllStores;
 
   private Runnable wakeUp = () -> {};
@@ -57,7 +59,7 @@ final class KeyEvictor {
     this.cache = cache;
     this.columns = columns;
     memory = store.getNodeMemory();
-    memory.evictors.add(this);
+    memory.getStores().add(this);
   }
 
   /** {@code action} runs on another task's thread, and should cause {@link #tryFreeMemory}. */
@@ -66,7 +68,7 @@ final class KeyEvictor {
   }
 
   void close() {
-    memory.evictors.remove(this);
+    memory.getStores().remove(this);
   }
 
   /** Follows a section, or a flush, which has released {@code usedSlots}. */
@@ -80,7 +82,7 @@ final class KeyEvictor {
   /** Precedes a flush. */
   void recordFlush() {
     storingEntryBytes = updatePendingEntryBytes();
-    columns.cellColumns.forEach(UpdatedColumn::recordFlush);
+    columns.cellColumns.forEach(CellColumn::recordFlush);
   }
 
   void recordStoredFlush() {
@@ -100,7 +102,7 @@ final class KeyEvictor {
     store.account.reportBytes();
     long limitBytes = memory.getLimitBytes();
     boolean isUrgent = memory.getExcessBytes() > limitBytes / URGENT_DIVISOR;
-    KeyEvictor largest = findLargestStore();
+    EvictableStore largest = findLargestStore();
     if (2 * getReportedBytes() < largest.getReportedBytes() && !isUrgent) {
       largest.requestEviction();
       return true;
@@ -119,8 +121,8 @@ final class KeyEvictor {
           && sumPendingEntryBytes() > limitBytes / ENTRY_FLUSH_DIVISOR) {
         // The stores with the most such entries flush.
         return memory.getExcessBytes() <= 0
-            || memory.evictors.stream()
-                .anyMatch(other -> other.pendingEntryBytes > 2 * unflushedEntryBytes);
+            || memory.getStores().stream()
+                .anyMatch(other -> other.getPendingEntryBytes() > 2 * unflushedEntryBytes);
       }
       for (int sweep = 0; sweep < sweepCount; sweep++) {
         evictKeys(targetBytes);
@@ -134,9 +136,9 @@ final class KeyEvictor {
     if (memory.isExhausted() && !hasAskedAllStores) {
       // Many idle stores may together hold more than the largest one.
       hasAskedAllStores = true;
-      memory.evictors.stream()
+      memory.getStores().stream()
           .filter(other -> !other.equals(this))
-          .forEach(KeyEvictor::requestEviction);
+          .forEach(EvictableStore::requestEviction);
     } else if (!largest.equals(this)) {
       largest.requestEviction();
     }
@@ -194,22 +196,28 @@ final class KeyEvictor {
     }
   }
 
-  private KeyEvictor findLargestStore() {
-    KeyEvictor largest = this;
-    for (KeyEvictor other : memory.evictors) {
+  private EvictableStore findLargestStore() {
+    EvictableStore largest = this;
+    for (EvictableStore other : memory.getStores()) {
       largest = other.getReportedBytes() > largest.getReportedBytes() ? other : largest;
     }
     return largest;
   }
 
-  private long getReportedBytes() {
+  @Override
+  public long getPendingEntryBytes() {
+    return pendingEntryBytes;
+  }
+
+  @Override
+  public long getReportedBytes() {
     return store.account.getReportedBytes();
   }
 
   /** Returns the unflushed part. */
   private long updatePendingEntryBytes() {
     long unflushedBytes = 0;
-    for (UpdatedColumn column : columns.cellColumns) {
+    for (CellColumn column : columns.cellColumns) {
       unflushedBytes += column.getUnflushedEntryBytes();
     }
     pendingEntryBytes = unflushedBytes + storingEntryBytes;
@@ -217,10 +225,11 @@ final class KeyEvictor {
   }
 
   private long sumPendingEntryBytes() {
-    return memory.evictors.stream().mapToLong(evictor -> evictor.pendingEntryBytes).sum();
+    return memory.getStores().stream().mapToLong(EvictableStore::getPendingEntryBytes).sum();
   }
 
-  void requestEviction() {
+  @Override
+  public void requestEviction() {
     if (!isWakeUpPending) {
       isWakeUpPending = true;
       wakeUp.run();

@@ -1,10 +1,16 @@
 package dev.gtflow.runtime.state;
 
-import static dev.gtflow.runtime.state.StateSection.toBytes;
+import static dev.gtflow.runtime.state.format.StateSection.toBytes;
 
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.runtime.run.format.RunWriter;
+import dev.gtflow.runtime.state.format.ColumnIds;
+import dev.gtflow.runtime.state.format.PrefixSort;
+import dev.gtflow.runtime.state.format.ReservedKeys;
+import dev.gtflow.runtime.state.format.StoredKeys;
+import dev.gtflow.runtime.state.format.TimerChanges;
+import dev.gtflow.runtime.state.table.KeyTable;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -140,7 +146,7 @@ final class KeyFlusher {
     long bits = 0;
     for (int index = 0; index < count; index++) {
       bits +=
-          KeyPrefetcher.loadWords(
+          KeyTable.loadWords(
               table.rows, table.getRowOffset(prefetchedSlots[index]), table.getRowOffset(1));
     }
     for (int index = 0; index < count; index++) {

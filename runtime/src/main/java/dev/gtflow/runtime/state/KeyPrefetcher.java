@@ -2,6 +2,8 @@ package dev.gtflow.runtime.state;
 
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.codec.Utf8;
+import dev.gtflow.runtime.state.table.BatchRows;
+import dev.gtflow.runtime.state.table.KeyTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,10 +15,8 @@ import java.util.Map;
  * the processor overlaps cache misses that a lookup per record would take one after another.
  */
 public final class KeyPrefetcher {
-  /** The rows and records of one batch should take a fraction of the second-level cache. */
-  public static final int BATCH_SIZE = 1024;
+  public static final int BATCH_SIZE = BatchRows.MAX_ROW_COUNT;
 
-  private static final int WORDS_PER_CACHE_LINE = 8;
   private static final int NOT_RESERVED = -1;
 
   private final KeyedStore store;
@@ -84,7 +84,7 @@ public final class KeyPrefetcher {
         bits += table.loadLongKey(slots[index], secondWords[index]);
       }
     }
-    for (UpdatedColumn column : columns.cellColumns) {
+    for (CellColumn column : columns.cellColumns) {
       bits += column.prefetchCells(slots, keyCount);
     }
     loadedBits = bits;
@@ -127,21 +127,6 @@ public final class KeyPrefetcher {
   }
 
   /**
-   * Loads a word in every cache line of a row, and returns their sum. Constant offsets share a
-   * bounds check, so that more rows fit in the processor's instruction window.
-   */
-  static long loadWords(long[] words, int start, int length) {
-    long sum = words[start] + words[start + length - 1];
-    if (length > 2 * WORDS_PER_CACHE_LINE) {
-      for (int word = 3 * WORDS_PER_CACHE_LINE; word < length; word += WORDS_PER_CACHE_LINE) {
-        sum += words[start + word];
-      }
-      return sum + words[start + WORDS_PER_CACHE_LINE] + words[start + 2 * WORDS_PER_CACHE_LINE];
-    }
-    return length > WORDS_PER_CACHE_LINE ? sum + words[start + WORDS_PER_CACHE_LINE] : sum;
-  }
-
-  /**
    * Marks the rows of the batch's keys as selected, which keeps them in their slots until the next
    * checkpoint. One loop for all keys is cheaper than a check before each record.
    */
@@ -169,15 +154,15 @@ public final class KeyPrefetcher {
   /** The common loop has no branch and no spilled register, so that more loads overlap. */
   private long loadRows(long[] rows, int rowLength, int usedLength, int keyCount) {
     long bits = 0;
-    if (usedLength > 3 * WORDS_PER_CACHE_LINE + 1) {
+    if (usedLength > 3 * KeyTable.WORDS_PER_CACHE_LINE + 1) {
       for (int index = 0; index < keyCount; index++) {
-        bits += loadWords(rows, slots[index] * rowLength, usedLength);
+        bits += KeyTable.loadWords(rows, slots[index] * rowLength, usedLength);
       }
       return bits;
     }
     int last = usedLength - 1;
-    int second = Math.min(WORDS_PER_CACHE_LINE, last);
-    int third = Math.min(2 * WORDS_PER_CACHE_LINE, last);
+    int second = Math.min(KeyTable.WORDS_PER_CACHE_LINE, last);
+    int third = Math.min(2 * KeyTable.WORDS_PER_CACHE_LINE, last);
     for (int index = 0; index < keyCount; index++) {
       int row = slots[index] * rowLength;
       bits += rows[row] + rows[row + second] + rows[row + third] + rows[row + last];

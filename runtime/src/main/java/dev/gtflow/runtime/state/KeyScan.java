@@ -3,6 +3,9 @@ package dev.gtflow.runtime.state;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.runtime.run.read.EntryCursor;
+import dev.gtflow.runtime.state.format.ColumnIds;
+import dev.gtflow.runtime.state.format.ReservedKeys;
+import dev.gtflow.runtime.state.table.SlotSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

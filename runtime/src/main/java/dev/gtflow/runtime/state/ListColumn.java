@@ -6,6 +6,8 @@ import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.state.ListState;
+import dev.gtflow.runtime.state.format.PackedList;
+import dev.gtflow.runtime.state.table.SlotSet;
 import java.util.NoSuchElementException;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * update = head index, appended elements, the other elements if the update is full
  * </pre>
  */
-final class ListColumn<T> extends CellColumn implements ListState<T>, ConvertibleColumn {
+final class ListColumn<T> extends ByteArrayColumn implements ListState<T>, ConvertibleColumn {
   private final StateCodec<T> codec;
   private final CollectionColumn largeLists;
 

@@ -7,6 +7,9 @@ import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.state.MapState;
+import dev.gtflow.runtime.state.format.MapBucket;
+import dev.gtflow.runtime.state.format.MapSubkeys;
+import dev.gtflow.runtime.state.format.OptionalBytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -18,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Map state. A key's cell is a {@link MapBucket}. A map that outgrows that moves to a {@link
  * CollectionColumn}, until it is empty. An update holds the changed entries, or all.
  */
-final class MapColumn<M, V> extends CellColumn implements MapState<M, V>, ConvertibleColumn {
+final class MapColumn<M, V> extends ByteArrayColumn implements MapState<M, V>, ConvertibleColumn {
   private final StateCodec<M> keyCodec;
   private final StateCodec<V> valueCodec;
   private final @Nullable MapEntryCache<V> cache;
@@ -148,7 +151,7 @@ final class MapColumn<M, V> extends CellColumn implements MapState<M, V>, Conver
   public void readConvertedUpdate(int slot, Decoder decoder, UnaryOperator<Text> converter) {
     for (int remaining = decoder.readLength(); remaining > 0; remaining--) {
       Text key = Codecs.TEXT.read(decoder);
-      Text value = readOptionalBytes(decoder);
+      Text value = OptionalBytes.read(decoder);
       putEntry(slot, key, value == null ? null : converter.apply(value), /* isChange= */ false);
     }
     if (countEntries(cells.get(slot)) == 0) {
@@ -160,7 +163,7 @@ final class MapColumn<M, V> extends CellColumn implements MapState<M, V>, Conver
   public void skipUpdate(int slot, Decoder decoder) {
     for (int remaining = decoder.readLength(); remaining > 0; remaining--) {
       Codecs.TEXT.read(decoder);
-      readOptionalBytes(decoder);
+      OptionalBytes.read(decoder);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.state;
 
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.runtime.state.table.KeyTable;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -100,7 +101,7 @@ abstract class MapEntryCache<V> extends RowConverter<V> {
     if (hitCount > count / 4 && slotCount > 0) {
       for (int index = 0; index < count; index++) {
         bits +=
-            KeyPrefetcher.loadWords(
+            KeyTable.loadWords(
                 entries, Math.min(slots[index], slotCount - 1) * entryLength, entryLength);
       }
     }

@@ -6,6 +6,7 @@ import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.state.OrderedMapState;
 import dev.gtflow.runtime.collection.EntryScan;
+import dev.gtflow.runtime.state.format.SubkeyCodec;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -6,6 +6,7 @@ import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.internal.operator.VersionTable;
 import dev.gtflow.api.state.OrderedMapState;
 import dev.gtflow.runtime.collection.EntryScan;
+import dev.gtflow.runtime.state.format.ReservedKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;

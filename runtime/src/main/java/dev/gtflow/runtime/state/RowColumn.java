@@ -3,6 +3,7 @@ package dev.gtflow.runtime.state;
 import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.state.RowState;
+import dev.gtflow.runtime.state.table.RowDeltas;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 

@@ -1,10 +1,13 @@
 package dev.gtflow.runtime.state;
 
-import static dev.gtflow.runtime.state.StateSection.toText;
+import static dev.gtflow.runtime.state.format.StateSection.toText;
 
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.runtime.run.read.EntryCursor;
+import dev.gtflow.runtime.state.format.ColumnIds;
+import dev.gtflow.runtime.state.format.ReservedKeys;
+import dev.gtflow.runtime.state.format.StoredKeys;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

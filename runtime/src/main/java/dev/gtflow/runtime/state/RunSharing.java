@@ -1,7 +1,7 @@
 package dev.gtflow.runtime.state;
 
-import static dev.gtflow.runtime.state.StateSection.toBytes;
-import static dev.gtflow.runtime.state.StateSection.toText;
+import static dev.gtflow.runtime.state.format.StateSection.toBytes;
+import static dev.gtflow.runtime.state.format.StateSection.toText;
 
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.protocol.range.HashRange;
@@ -9,6 +9,9 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.run.compaction.RunSettings;
 import dev.gtflow.runtime.run.format.RunWriter;
 import dev.gtflow.runtime.run.read.EntryCursor;
+import dev.gtflow.runtime.state.format.ColumnIds;
+import dev.gtflow.runtime.state.format.ReservedKeys;
+import dev.gtflow.runtime.state.format.StoredKeys;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -5,6 +5,10 @@ import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.FormatVersions;
+import dev.gtflow.runtime.state.format.StateSection;
+import dev.gtflow.runtime.state.table.KeyTable;
+import dev.gtflow.runtime.state.table.RowDeltas;
+import dev.gtflow.runtime.state.table.SlotBindings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -108,13 +112,13 @@ final class SectionReader {
     Decoder decoder = new Decoder().reset(section.array(), section.offset(), section.length());
     long version = decoder.readUnsigned();
     FormatVersions.requireVersion(
-        "keyed state", version, SectionWriter.MIN_FORMAT_VERSION, SectionWriter.FORMAT_VERSION);
+        "keyed state", version, StateSection.MIN_VERSION, SectionWriter.FORMAT_VERSION);
     long sectionWriterId = decoder.readUnsigned();
     if (sectionWriterId != writerId) {
       writerId = sectionWriterId;
       finishReplay();
     }
-    List<String> names = SectionWriter.NAMES_CODEC.read(decoder);
+    List<String> names = StateSection.NAMES_CODEC.read(decoder);
     names.forEach(columns::activateColumn);
     if (!names.isEmpty()) {
       sectionColumns =

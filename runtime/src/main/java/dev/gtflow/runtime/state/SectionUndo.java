@@ -1,5 +1,7 @@
 package dev.gtflow.runtime.state;
 
+import dev.gtflow.runtime.state.table.SlotArray;
+import dev.gtflow.runtime.state.table.SlotSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -109,7 +111,7 @@ final class SectionUndo {
     if (isWritten) {
       return changeMasks[entry];
     }
-    List<UpdatedColumn> columns = store.getColumns().cellColumns;
+    List<CellColumn> columns = store.getColumns().cellColumns;
     long mask = 0;
     for (int index = 0; index < columns.size(); index++) {
       mask |= columns.get(index).hasChanges(slots[entry]) ? 1L << index : 0;
@@ -132,7 +134,7 @@ final class SectionUndo {
 
   /** Returns whether {@link #swapContent} restores the entry's cell of {@code column}. */
   @SuppressWarnings("ReferenceEquality") // The marker differs from an empty cell by its identity.
-  boolean hasSavedCell(int entry, UpdatedColumn column) {
+  boolean hasSavedCell(int entry, CellColumn column) {
     int index = column instanceof UndoableColumn cellColumn ? cellColumns.indexOf(cellColumn) : -1;
     return index >= 0 && cells.get(entry * cellColumns.size() + index) != UNSAVED_CELL;
   }

@@ -1,9 +1,13 @@
 package dev.gtflow.runtime.state;
 
-import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.state.format.ReservedKeys;
+import dev.gtflow.runtime.state.format.StateSection;
+import dev.gtflow.runtime.state.table.KeyTable;
+import dev.gtflow.runtime.state.table.RowDeltas;
+import dev.gtflow.runtime.state.table.SlotSet;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,10 +30,9 @@ import org.jspecify.annotations.Nullable;
  * once after each flush, and again when a column is added.
  */
 final class SectionWriter {
-  static final int MIN_FORMAT_VERSION = 2;
+
   static final int FORMAT_VERSION = 4;
   static final int BATCH_DELTA_VERSION = 4;
-  static final Codec<List<String>> NAMES_CODEC = Codecs.ofList(Codecs.STRING);
 
   private static final int PREFETCH_ROW_COUNT = 64;
 
@@ -158,7 +161,7 @@ final class SectionWriter {
     encoder.writeUnsigned(FORMAT_VERSION);
     encoder.writeUnsigned(writerId);
     boolean needsNames = hasChanges() && namedColumnCount != columns.getNames().size();
-    NAMES_CODEC.write(encoder, needsNames ? columns.getNames() : List.of());
+    StateSection.NAMES_CODEC.write(encoder, needsNames ? columns.getNames() : List.of());
     namedColumnCount = needsNames ? columns.getNames().size() : namedColumnCount;
     rowDeltas.getBatch().finishBatch(boundSlots, updatedSlots);
     rowDeltas.getBatch().writeDeltas(encoder);
@@ -172,7 +175,7 @@ final class SectionWriter {
       long bits = 0;
       for (int index = 0; index < count; index++) {
         bits +=
-            KeyPrefetcher.loadWords(
+            KeyTable.loadWords(
                 table.rows, table.getRowOffset(batchSlots[index]), table.getRowOffset(1));
       }
       loadedBits = bits + columns.prefetchChanges(batchSlots, count);
@@ -272,7 +275,7 @@ final class SectionWriter {
       }
     }
     for (int index = 0; index < columns.cellColumns.size(); index++) {
-      UpdatedColumn column = columns.cellColumns.get(index);
+      CellColumn column = columns.cellColumns.get(index);
       if (column.hasChanges(slot) || (isFull && column.hasContent(slot))) {
         encoder.writeUnsigned(index + 1L + columns.rowColumns.size());
         column.writeUpdate(slot, isFull, encoder);

@@ -5,6 +5,7 @@ import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.runtime.guard.JobLimitError;
+import dev.gtflow.runtime.state.memory.MemoryAccount;
 
 /** A codec with the buffers that one column reuses. */
 final class StateCodec<T> {
@@ -14,7 +15,6 @@ final class StateCodec<T> {
   private static final int STATE_LIMIT_DIVISOR = 16;
 
   private static final int MIN_VALUE_LIMIT_BYTES = 4 << 20;
-  static final int MAX_VALUE_LIMIT_BYTES = 512 << 20;
 
   private final Codec<T> codec;
   private final MemoryAccount account;
@@ -31,7 +31,7 @@ final class StateCodec<T> {
         Math.max(
             MIN_VALUE_LIMIT_BYTES,
             Math.min(
-                MAX_VALUE_LIMIT_BYTES,
+                MemoryAccount.MAX_VALUE_BYTES,
                 store.getNodeMemory().getLimitBytes() / STATE_LIMIT_DIVISOR));
   }
 

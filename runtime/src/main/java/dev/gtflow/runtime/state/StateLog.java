@@ -1,7 +1,7 @@
 package dev.gtflow.runtime.state;
 
-import static dev.gtflow.runtime.state.StateSection.ENDS_FLUSH;
-import static dev.gtflow.runtime.state.StateSection.STARTS_FLUSH;
+import static dev.gtflow.runtime.state.format.StateSection.ENDS_FLUSH;
+import static dev.gtflow.runtime.state.format.StateSection.STARTS_FLUSH;
 
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.protocol.cluster.LogId;
@@ -15,6 +15,11 @@ import dev.gtflow.runtime.run.RunStatistics;
 import dev.gtflow.runtime.run.RunStore;
 import dev.gtflow.runtime.run.compaction.RunSettings;
 import dev.gtflow.runtime.run.format.RunWriter;
+import dev.gtflow.runtime.state.format.ColumnIds;
+import dev.gtflow.runtime.state.format.Conversions;
+import dev.gtflow.runtime.state.format.StateSection;
+import dev.gtflow.runtime.state.format.StoredKeys;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

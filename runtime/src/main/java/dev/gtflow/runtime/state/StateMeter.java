@@ -2,6 +2,9 @@ package dev.gtflow.runtime.state;
 
 import dev.gtflow.protocol.admin.StageState;
 import dev.gtflow.runtime.run.RunStatistics;
+import dev.gtflow.runtime.state.format.ColumnIds;
+import dev.gtflow.runtime.state.format.StoredKeys;
+import dev.gtflow.runtime.state.memory.MemoryAccount;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

@@ -5,6 +5,13 @@ import dev.gtflow.api.codec.Text;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.run.RunContext;
 import dev.gtflow.runtime.run.RunStore;
+import dev.gtflow.runtime.state.format.ColumnIds;
+import dev.gtflow.runtime.state.format.Conversions;
+import dev.gtflow.runtime.state.format.LogTail;
+import dev.gtflow.runtime.state.format.ReservedKeys;
+import dev.gtflow.runtime.state.format.StateSection;
+import dev.gtflow.runtime.state.format.StoredKeys;
+import dev.gtflow.runtime.state.memory.MemoryAccount;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -147,7 +154,7 @@ final class StateReplay {
     root.ifPresent(
         present ->
             finishBlindReplay(
-                new Counts(restored.getKeyCount(), restored.getTotals(), present.pinnedKeys()),
+                new Counts(restored.getKeyCount(), restored.getTotals(), present.countingKeys()),
                 key -> true));
     for (IdleTimerColumn column : store.getIdleTimers()) {
       IntStream.range(0, store.getTable().getSlotLimit()).forEach(column::enqueueSlot);
@@ -172,7 +179,7 @@ final class StateReplay {
             unused ->
                 replayOnSharedRuns(
                     sharing,
-                    new Counts(imported.getKeyCount(), imported.getTotals(), root.pinnedKeys()),
+                    new Counts(imported.getKeyCount(), imported.getTotals(), root.countingKeys()),
                     () -> sharing.copyTaskKeys().thenCompose(copied -> importTail(imported))));
   }
 

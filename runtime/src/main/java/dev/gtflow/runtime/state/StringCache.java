@@ -2,6 +2,7 @@ package dev.gtflow.runtime.state;
 
 import dev.gtflow.api.codec.StringFactory;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.runtime.state.table.KeyTable;
 import java.util.SplittableRandom;
 
 /**

@@ -4,6 +4,7 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.runtime.state.format.ReservedKeys;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,7 +14,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The encoded entries of a {@link TaskMap}, under {@link ReservedKeys#TASK_STATE}. */
-final class TaskColumn extends UpdatedColumn {
+final class TaskColumn extends CellColumn {
   private static final int ENTRY_OVERHEAD_BYTES = 160;
 
   private final Map<Text, Long> entries = new LinkedHashMap<>();

@@ -3,11 +3,12 @@ package dev.gtflow.runtime.state;
 import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.operator.KeyedTimer;
+import dev.gtflow.runtime.state.table.DeadlineQueue;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** At most one deadline for each key, ordered across keys. */
-public final class TimerColumn extends UpdatedColumn
+public final class TimerColumn extends CellColumn
     implements KeyedTimer, TimerQueue, SlotTimer, UndoableColumn {
   private final DeadlineQueue queue;
   private final TimerIndex storedIndex;

@@ -1,12 +1,16 @@
 package dev.gtflow.runtime.state;
 
-import static dev.gtflow.runtime.state.StateSection.toBytes;
-import static dev.gtflow.runtime.state.StateSection.toText;
+import static dev.gtflow.runtime.state.format.StateSection.toBytes;
+import static dev.gtflow.runtime.state.format.StateSection.toText;
 
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.collection.Subkeys;
 import dev.gtflow.runtime.run.read.EntryCursor;
+import dev.gtflow.runtime.state.format.ReservedKeys;
+import dev.gtflow.runtime.state.format.StoredKeys;
+import dev.gtflow.runtime.state.format.TimerChanges;
+import dev.gtflow.runtime.state.table.KeyTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,5 +1,7 @@
 package dev.gtflow.runtime.state;
 
+import dev.gtflow.runtime.state.memory.StateMemory;
+import dev.gtflow.runtime.state.table.SlotArray;
 import org.jspecify.annotations.Nullable;
 
 /** The decoded values of a column's recently used slots, so that hot keys skip decoding. */

@@ -6,11 +6,12 @@ import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.state.ValueState;
+import dev.gtflow.runtime.state.format.OptionalBytes;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Value state. Values are kept encoded, so that they pin no input batch and have a known size. */
-final class ValueColumn<T> extends CellColumn implements ValueState<T>, ConvertibleColumn {
+final class ValueColumn<T> extends ByteArrayColumn implements ValueState<T>, ConvertibleColumn {
   private final StateCodec<T> codec;
   private final @Nullable ValueCache<T> cache;
 
@@ -76,7 +77,7 @@ final class ValueColumn<T> extends CellColumn implements ValueState<T>, Converti
   @Override
   void writeCell(int slot, boolean isFull, Encoder encoder) {
     byte[] cell = cells.get(slot);
-    writeOptionalBytes(encoder, cell == null ? null : Text.wrap(cell, 0, cell.length));
+    OptionalBytes.write(encoder, cell == null ? null : Text.wrap(cell, 0, cell.length));
   }
 
   @Override
@@ -86,7 +87,7 @@ final class ValueColumn<T> extends CellColumn implements ValueState<T>, Converti
 
   @Override
   public void readConvertedUpdate(int slot, Decoder decoder, UnaryOperator<Text> converter) {
-    Text encoded = readOptionalBytes(decoder);
+    Text encoded = OptionalBytes.read(decoder);
     replace(slot, encoded == null ? null : converter.apply(encoded).toByteArray());
   }
 

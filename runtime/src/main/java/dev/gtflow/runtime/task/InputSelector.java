@@ -17,7 +17,7 @@ import dev.gtflow.runtime.chain.OperatorChain;
 import dev.gtflow.runtime.channel.InputBacklog;
 import dev.gtflow.runtime.spec.TaskPhase;
 import dev.gtflow.runtime.spec.TaskSpec;
-import dev.gtflow.runtime.state.StateMemory;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -7,7 +7,7 @@ import dev.gtflow.runtime.run.LogOpener;
 import dev.gtflow.runtime.run.RunContext;
 import dev.gtflow.runtime.run.read.ReadWaiter;
 import dev.gtflow.runtime.spec.TaskSpec;
-import dev.gtflow.runtime.state.StateMemory;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import dev.gtflow.storage.Log;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

@@ -16,7 +16,7 @@ import dev.gtflow.runtime.restore.TaskRestorer;
 import dev.gtflow.runtime.run.RunContext;
 import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.KeyedStore;
-import dev.gtflow.runtime.state.StateMemory;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -33,7 +33,7 @@ import dev.gtflow.runtime.node.TaskErrors;
 import dev.gtflow.runtime.query.TaskQueries;
 import dev.gtflow.runtime.spec.TaskPhase;
 import dev.gtflow.runtime.spec.TaskSpec;
-import dev.gtflow.runtime.state.StateMemory;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import dev.gtflow.storage.Log;
 import java.util.List;
 import java.util.Optional;

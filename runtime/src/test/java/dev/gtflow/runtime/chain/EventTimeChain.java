@@ -25,7 +25,7 @@ import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.run.compaction.RunSettings;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.SimulatedRuns;
-import dev.gtflow.runtime.state.StateMemory;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

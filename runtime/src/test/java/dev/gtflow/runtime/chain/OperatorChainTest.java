@@ -39,7 +39,7 @@ import dev.gtflow.api.state.ValueState;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.state.KeyPrefetcher;
 import dev.gtflow.runtime.state.KeyedStore;
-import dev.gtflow.runtime.state.StateMemory;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

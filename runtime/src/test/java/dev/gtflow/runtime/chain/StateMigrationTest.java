@@ -18,7 +18,7 @@ import dev.gtflow.api.state.ListState;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.StateLog;
-import dev.gtflow.runtime.state.StateMemory;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -24,7 +24,7 @@ import dev.gtflow.runtime.monitor.TaskState;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.runtime.spec.TaskSpec;
-import dev.gtflow.runtime.state.StateMemory;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import dev.gtflow.storage.LogService;

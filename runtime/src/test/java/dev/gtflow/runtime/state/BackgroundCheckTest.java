@@ -6,6 +6,7 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.state.MapState;
 import dev.gtflow.runtime.run.compaction.RunSettings;
 import dev.gtflow.runtime.state.BackgroundCheck.Phase;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;

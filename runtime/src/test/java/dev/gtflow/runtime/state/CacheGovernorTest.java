@@ -7,6 +7,8 @@ import dev.gtflow.api.state.ValueState;
 import dev.gtflow.protocol.env.HeapShares;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.runtime.run.compaction.RunSettings;
+import dev.gtflow.runtime.state.memory.CacheGovernor;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import org.junit.jupiter.api.Test;
 
 class CacheGovernorTest {

@@ -6,6 +6,7 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import org.junit.jupiter.api.Test;
 
 class InternalColumnsTest {

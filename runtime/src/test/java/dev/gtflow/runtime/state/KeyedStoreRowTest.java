@@ -6,6 +6,7 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.state.RowState;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import java.lang.Character.UnicodeScript;
 import java.time.DayOfWeek;
 import java.util.ArrayList;

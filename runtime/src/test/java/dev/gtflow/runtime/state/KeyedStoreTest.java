@@ -15,6 +15,7 @@ import dev.gtflow.api.state.ValueState;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.guard.JobLimitError;
 import dev.gtflow.runtime.run.compaction.RunSettings;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -8,6 +8,7 @@ import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.run.compaction.RunSettings;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

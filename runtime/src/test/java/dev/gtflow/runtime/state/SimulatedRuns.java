@@ -12,6 +12,7 @@ import dev.gtflow.runtime.run.RunContext;
 import dev.gtflow.runtime.run.RunServices;
 import dev.gtflow.runtime.run.compaction.RunSettings;
 import dev.gtflow.runtime.run.manifest.RunLocation.Logged;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import dev.gtflow.storage.Log;

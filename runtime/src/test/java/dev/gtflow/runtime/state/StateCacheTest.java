@@ -7,6 +7,8 @@ import dev.gtflow.api.codec.CodecException;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Utf8;
 import dev.gtflow.api.state.MapState;
+import dev.gtflow.runtime.state.memory.StateMemory;
+import dev.gtflow.runtime.state.table.KeyTable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,6 +2,7 @@ package dev.gtflow.runtime.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.runtime.state.memory.StateMemory;
 import org.junit.jupiter.api.Test;
 
 class StateMemoryTest {

@@ -6,6 +6,7 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -7,6 +7,7 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.run.compaction.RunSettings;
 import dev.gtflow.runtime.state.StoreModel.States;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.time.Duration;

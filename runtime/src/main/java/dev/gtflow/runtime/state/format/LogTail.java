@@ -1,6 +1,7 @@
-package dev.gtflow.runtime.state;
+package dev.gtflow.runtime.state.format;
 
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.state.memory.MemoryAccount;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Optional;
@@ -12,7 +13,7 @@ import java.util.Optional;
  * <p>A log that starts with sections of an earlier release describes the whole state, which may
  * exceed memory. Its changes are therefore passed on at once, and its manifests are ignored.
  */
-final class LogTail {
+public final class LogTail {
   private final MemoryAccount account;
   private final ArrayDeque<Bytes> changes = new ArrayDeque<>();
   private Optional<StateSection.Root> root = Optional.empty();
@@ -23,31 +24,31 @@ final class LogTail {
   private boolean hasStoredRuns;
 
   /** Receives the changes of a log that starts in an earlier format. */
-  interface ChangeConsumer {
+  public interface ChangeConsumer {
     void applyChanges(Bytes changes, boolean isEarlierFormat);
   }
 
-  LogTail(MemoryAccount account) {
+  public LogTail(MemoryAccount account) {
     this.account = account;
   }
 
-  Optional<StateSection.Root> findRoot() {
+  public Optional<StateSection.Root> findRoot() {
     return root;
   }
 
-  long getKeyCount() {
+  public long getKeyCount() {
     return keyCount;
   }
 
-  Map<String, Long> getTotals() {
+  public Map<String, Long> getTotals() {
     return totals;
   }
 
-  boolean hasStoredRuns() {
+  public boolean hasStoredRuns() {
     return hasStoredRuns;
   }
 
-  void addSection(Bytes encoded, ChangeConsumer consumer) {
+  public void addSection(Bytes encoded, ChangeConsumer consumer) {
     StateSection section = StateSection.decode(encoded).orElse(null);
     if (section == null) {
       hasEarlierFormat = true;
@@ -60,12 +61,12 @@ final class LogTail {
   }
 
   /** Frees the manifest and returns the oldest changes, or empty after the last ones. */
-  Optional<Bytes> takeOldestChanges() {
+  public Optional<Bytes> takeOldestChanges() {
     setRoot(Optional.empty());
     return changes.isEmpty() ? Optional.empty() : Optional.of(removeOldestChanges());
   }
 
-  long sumChangeBytes() {
+  public long sumChangeBytes() {
     return changes.stream().mapToLong(Bytes::length).sum();
   }
 
@@ -101,7 +102,7 @@ final class LogTail {
             each ->
                 new StateSection.Root(
                     each.columnNames(),
-                    each.pinnedKeys(),
+                    each.countingKeys(),
                     each.conversions(),
                     each.checkedOperationId(),
                     each.manifest().compact()));

@@ -1,4 +1,4 @@
-package dev.gtflow.runtime.state;
+package dev.gtflow.runtime.state.table;
 
 import java.util.Arrays;
 
@@ -6,17 +6,17 @@ import java.util.Arrays;
  * A growing bit set of slots. {@link java.util.BitSet} would scan for its highest word after each
  * removal, which makes a sparse set of a large table quadratic.
  */
-final class SlotSet {
+public final class SlotSet {
   private static final int WORD_SHIFT = 6;
 
   private long[] words = new long[0];
 
-  boolean contains(int slot) {
+  public boolean contains(int slot) {
     int index = slot >>> WORD_SHIFT;
     return index < words.length && (words[index] & (1L << slot)) != 0;
   }
 
-  void add(int slot) {
+  public void add(int slot) {
     int index = slot >>> WORD_SHIFT;
     if (index >= words.length) {
       words = Arrays.copyOf(words, 2 * index + 1);
@@ -24,7 +24,7 @@ final class SlotSet {
     words[index] |= 1L << slot;
   }
 
-  void remove(int slot) {
+  public void remove(int slot) {
     if (contains(slot)) {
       words[slot >>> WORD_SHIFT] ^= 1L << slot;
     }

@@ -1,4 +1,4 @@
-package dev.gtflow.runtime.state;
+package dev.gtflow.runtime.state.format;
 
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
@@ -9,8 +9,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
-/** One flush's changes to a {@link TimerIndex}. Their subkeys share one array. */
-final class TimerChanges {
+/** One flush's changes to a {@code TimerIndex}. Their subkeys share one array. */
+public final class TimerChanges {
   private static final Text NO_VALUE = Text.of("");
 
   /** The subkey below which the stored entries are deleted; null for all. */
@@ -25,11 +25,11 @@ final class TimerChanges {
 
   private int entryCount;
 
-  TimerChanges(@Nullable Bytes consumedEnd) {
+  public TimerChanges(@Nullable Bytes consumedEnd) {
     this.consumedEnd = consumedEnd;
   }
 
-  void addEntry(long deadline, Text key, boolean isDeletion) {
+  public void addEntry(long deadline, Text key, boolean isDeletion) {
     Subkeys.setPosition(deadlineBytes, 0, deadline);
     subkeys.writeRaw(deadlineBytes, 0, Long.BYTES);
     subkeys.writeRaw(key.getArray(), key.getOffset(), key.getLength());
@@ -42,7 +42,7 @@ final class TimerChanges {
     offsets[entryCount] = subkeys.getLength();
   }
 
-  void writeEntries(RunWriter writer, int columnId) {
+  public void writeEntries(RunWriter writer, int columnId) {
     if (!Bytes.EMPTY.equals(consumedEnd)) {
       writer.deleteRange(columnId, Bytes.EMPTY, consumedEnd);
     }

@@ -1,4 +1,4 @@
-package dev.gtflow.runtime.state;
+package dev.gtflow.runtime.state.format;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
@@ -15,23 +15,28 @@ import java.util.Optional;
  * The keyed state's part of one checkpoint. A section of a version below 4 is only its changes.
  *
  * <pre>
- * section = version, flags, key count, totals, (column names, pinned keys, conversions,
+ * section = version, flags, key count, totals, (column names, counting keys, conversions,
  *           checked operation, manifest)?, changes
  * </pre>
  *
  * @param totals the entry counts of lists and maps over all keys, by column name, unless 0
- * @param changes see {@link SectionWriter}
+ * @param changes see {@code SectionWriter}
  */
 public record StateSection(
     int flags, long keyCount, Map<String, Long> totals, Optional<Root> root, Bytes changes) {
   /** A flush has taken all changes up to this section's. */
-  static final int STARTS_FLUSH = 1;
+  public static final int STARTS_FLUSH = 1;
 
   /** The manifest has the latest such flush, which makes the changes before that obsolete. */
-  static final int ENDS_FLUSH = 2;
+  public static final int ENDS_FLUSH = 2;
 
   /** The manifest names runs outside this log. */
-  static final int HAS_STORED_RUNS = 8;
+  public static final int HAS_STORED_RUNS = 8;
+
+  /** The oldest version of a section, and of its changes, that a restore reads. */
+  public static final int MIN_VERSION = 2;
+
+  public static final Codec<List<String>> NAMES_CODEC = Codecs.ofList(Codecs.STRING);
 
   private static final int VERSION = 4;
   private static final Codec<Map<String, Long>> TOTALS = Codecs.ofMap(Codecs.STRING, Codecs.LONG);
@@ -41,13 +46,13 @@ public record StateSection(
    * What a restore needs to read the runs.
    *
    * @param columnNames see {@link ColumnIds}
-   * @param pinnedKeys the keys that hold a count of the whole task, which a restore loads at once
+   * @param countingKeys the keys that hold a count of the whole task, which a restore loads at once
    * @param conversions see {@link Conversions}
-   * @param checkedOperationId the upgrade whose {@link BackgroundCheck} covers all runs, or 0
+   * @param checkedOperationId the upgrade whose {@code BackgroundCheck} covers all runs, or 0
    */
   public record Root(
       List<String> columnNames,
-      List<byte[]> pinnedKeys,
+      List<byte[]> countingKeys,
       Bytes conversions,
       long checkedOperationId,
       Bytes manifest) {}
@@ -56,8 +61,7 @@ public record StateSection(
   public static Optional<StateSection> decode(Bytes section) {
     Decoder decoder = new Decoder().reset(section.array(), section.offset(), section.length());
     long version = decoder.readUnsigned();
-    FormatVersions.requireVersion(
-        "keyed state", version, SectionWriter.MIN_FORMAT_VERSION, VERSION);
+    FormatVersions.requireVersion("keyed state", version, MIN_VERSION, VERSION);
     if (version < VERSION) {
       return Optional.empty();
     }
@@ -68,7 +72,7 @@ public record StateSection(
         decoder.readBoolean()
             ? Optional.of(
                 new Root(
-                    SectionWriter.NAMES_CODEC.read(decoder),
+                    NAMES_CODEC.read(decoder),
                     KEYS.read(decoder),
                     Bytes.wrap(Codecs.BYTES.read(decoder)),
                     decoder.readLong(),
@@ -83,7 +87,7 @@ public record StateSection(
     return (flags & flag) != 0;
   }
 
-  List<Bytes> encodeParts() {
+  public List<Bytes> encodeParts() {
     Encoder header = new Encoder();
     header.writeUnsigned(VERSION);
     header.writeUnsigned(flags);
@@ -92,8 +96,8 @@ public record StateSection(
     header.writeBoolean(root.isPresent());
     root.ifPresent(
         present -> {
-          SectionWriter.NAMES_CODEC.write(header, present.columnNames);
-          KEYS.write(header, present.pinnedKeys);
+          NAMES_CODEC.write(header, present.columnNames);
+          KEYS.write(header, present.countingKeys);
           Codecs.TEXT.write(header, toText(present.conversions));
           header.writeLong(present.checkedOperationId);
           header.writeUnsigned(present.manifest.length());
@@ -104,11 +108,11 @@ public record StateSection(
         changes);
   }
 
-  static Bytes toBytes(Text text) {
+  public static Bytes toBytes(Text text) {
     return new Bytes(text.getArray(), text.getOffset(), text.getLength());
   }
 
-  static Text toText(Bytes bytes) {
+  public static Text toText(Bytes bytes) {
     return Text.wrap(bytes.array(), bytes.offset(), bytes.length());
   }
 }

@@ -1,7 +1,7 @@
-package dev.gtflow.runtime.state;
+package dev.gtflow.runtime.state.format;
 
-import static dev.gtflow.runtime.state.StateSection.toBytes;
-import static dev.gtflow.runtime.state.StateSection.toText;
+import static dev.gtflow.runtime.state.format.StateSection.toBytes;
+import static dev.gtflow.runtime.state.format.StateSection.toText;
 
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
@@ -23,14 +23,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>head = (column id, full update)*, as in a section</pre>
  */
-record StoredKeys(RunStore runs, ColumnIds ids, Conversions conversions) {
+public record StoredKeys(RunStore runs, ColumnIds ids, Conversions conversions) {
   /** The schema number of entries that no migration changes. */
-  static final int NO_SCHEMA = 0;
+  public static final int NO_SCHEMA = 0;
 
   /**
    * Takes the numbering of columns and schemas of runs that it will share, unless it has another.
    */
-  boolean tryAdopt(List<String> columnNames, List<Conversions.Step> steps) {
+  public boolean tryAdopt(List<String> columnNames, List<Conversions.Step> steps) {
     boolean isAdopted =
         (runs.isEmpty() || steps.equals(conversions.getSteps())) && ids.tryAdopt(columnNames);
     if (isAdopted && runs.isEmpty()) {
@@ -40,7 +40,7 @@ record StoredKeys(RunStore runs, ColumnIds ids, Conversions conversions) {
   }
 
   /** Lets merges free the large collections and the timer indexes of removed states. */
-  void dropRetiredColumns() {
+  public void dropRetiredColumns() {
     for (String name : ids.getNames()) {
       if (ColumnIds.isRetired(name)) {
         runs.dropColumn(ids.getId(name));
@@ -49,23 +49,23 @@ record StoredKeys(RunStore runs, ColumnIds ids, Conversions conversions) {
   }
 
   /** The keys that belong to the task itself have the first hash of its range. */
-  int computeHash(Text key) {
+  public int computeHash(Text key) {
     int hash = Partitioner.computeRoutingHash(key.getArray(), key.getOffset(), key.getLength());
     return runs.getRange().containsHash(hash) && !ReservedKeys.isReserved(key)
         ? hash
         : (int) runs.getRange().start();
   }
 
-  HashRange getReservedHashes() {
+  public HashRange getReservedHashes() {
     return new HashRange(runs.getRange().start(), runs.getRange().start() + 1);
   }
 
   /** {@code key} must not change until the lookup has ended. */
-  Lookup createHeadLookup(Text key) {
+  public Lookup createHeadLookup(Text key) {
     return new Lookup(computeHash(key), toBytes(key), ColumnIds.HEAD, Bytes.EMPTY);
   }
 
-  StoredEntries getEntries(Text key, String columnName) {
+  public StoredEntries getEntries(Text key, String columnName) {
     int hash = computeHash(key);
     Bytes storedKey = Bytes.wrap(key.toByteArray());
     int id = ids.getId(columnName);
@@ -109,7 +109,7 @@ record StoredKeys(RunStore runs, ColumnIds ids, Conversions conversions) {
   }
 
   /** Writes one column of the writer's present key. */
-  StoredEntries.Writer createWriter(RunWriter writer, int columnId) {
+  public StoredEntries.Writer createWriter(RunWriter writer, int columnId) {
     return new StoredEntries.Writer() {
       @Override
       public boolean tryWriteSimilarEntry(
@@ -136,7 +136,7 @@ record StoredKeys(RunStore runs, ColumnIds ids, Conversions conversions) {
   }
 
   /** Sets an entry of the writer's present key, or deletes it if {@code value} is null. */
-  static void writeEntry(
+  public static void writeEntry(
       RunWriter writer, int columnId, int schemaNumber, Text subkey, @Nullable Text value) {
     if (value == null) {
       writer.delete(columnId, toBytes(subkey));

@@ -1,10 +1,10 @@
-package dev.gtflow.runtime.state;
+package dev.gtflow.runtime.state.memory;
 
 /**
  * Bounds the changed rows, values, list elements and map entries of one store that are not durable.
  * A checkpoint needs several times their size in heap while it is encoded and replicated.
  */
-final class UncommittedChanges {
+public final class UncommittedChanges {
   /** All stores of a node together may have this fraction of the state limit uncommitted. */
   private static final int NODE_LIMIT_DIVISOR = 16;
 
@@ -25,27 +25,27 @@ final class UncommittedChanges {
   private long publishedBytes;
   private boolean isClosed;
 
-  UncommittedChanges(StateMemory memory) {
+  public UncommittedChanges(StateMemory memory) {
     this.memory = memory;
   }
 
   /** Returns the bytes that have changed since the last section. */
-  long getChangedBytes() {
+  public long getChangedBytes() {
     return changedBytes;
   }
 
-  void addBytes(int byteCount) {
+  public void addBytes(int byteCount) {
     changedBytes += byteCount;
   }
 
   /** Sets the size of the rows that were used, and so copied, since the last section. */
-  void setRowBytes(long byteCount) {
+  public void setRowBytes(long byteCount) {
     changedBytes += byteCount - rowBytes;
     rowBytes = byteCount;
   }
 
   /** Marks the changes as written, and returns the action to run when they are durable. */
-  Runnable finishSection() {
+  public Runnable finishSection() {
     long sectionBytes = changedBytes;
     changedBytes = 0;
     rowBytes = 0;
@@ -56,7 +56,7 @@ final class UncommittedChanges {
     };
   }
 
-  boolean isAtLimit() {
+  public boolean isAtLimit() {
     publishBytes(changedBytes + inFlightBytes);
     return changedBytes > MAX_CHANGED_BYTES
         || (publishedBytes > MIN_RESERVED_BYTES
@@ -65,7 +65,7 @@ final class UncommittedChanges {
   }
 
   /** Sections in flight may still become durable, and must then add nothing to the node's sum. */
-  void close() {
+  public void close() {
     publishBytes(0);
     isClosed = true;
   }

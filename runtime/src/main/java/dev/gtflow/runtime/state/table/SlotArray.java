@@ -1,10 +1,10 @@
-package dev.gtflow.runtime.state;
+package dev.gtflow.runtime.state.table;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** An optional object for each slot of a {@link KeyTable}. It is empty until one is set. */
-final class SlotArray<T> {
+public final class SlotArray<T> {
   private static final int ARRAY_OVERHEAD_BYTES = 24;
 
   /** Small enough to stay in the cache, so reading an absent element causes no miss. */
@@ -15,31 +15,31 @@ final class SlotArray<T> {
   /** Gains each slot that gets an element. Its owner removes them. */
   private @Nullable SlotSet usedSlots;
 
-  static long estimateBytes(byte @Nullable [] array) {
+  public static long estimateBytes(byte @Nullable [] array) {
     return array == null ? 0 : ARRAY_OVERHEAD_BYTES + array.length;
   }
 
   /** The slots from {@code slotLimit} on must have no element. */
-  void trim(int slotLimit) {
+  public void trim(int slotLimit) {
     elements = Arrays.copyOf(elements, Math.min(slotLimit, elements.length));
   }
 
   /** Adds the slot of each later element to {@code slots}, which other arrays may share. */
-  void recordUsedSlots(SlotSet slots) {
+  public void recordUsedSlots(SlotSet slots) {
     usedSlots = slots;
   }
 
-  boolean contains(int slot) {
+  public boolean contains(int slot) {
     return presentSlots.contains(slot);
   }
 
   @SuppressWarnings("unchecked") // Only set() stores elements.
-  @Nullable T get(int slot) {
+  public @Nullable T get(int slot) {
     return presentSlots.contains(slot) ? (T) elements[slot] : null;
   }
 
   @SuppressWarnings("ReferenceEquality") // Cells are changed in place.
-  void set(int slot, @Nullable T element) {
+  public void set(int slot, @Nullable T element) {
     if (slot >= elements.length) {
       if (element == null) {
         return;

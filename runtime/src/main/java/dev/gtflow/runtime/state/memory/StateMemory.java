@@ -1,4 +1,4 @@
-package dev.gtflow.runtime.state;
+package dev.gtflow.runtime.state.memory;
 
 import dev.gtflow.runtime.run.compaction.RunSettings;
 import java.util.Map;
@@ -16,7 +16,7 @@ public final class StateMemory {
   private static final int OVERDRAFT_DIVISOR = 4;
 
   /** Stores evict at least this fraction of the limit below it. */
-  static final int HEADROOM_DIVISOR = 8;
+  public static final int HEADROOM_DIVISOR = 8;
 
   /** A smaller cache would leave no room for the changes between two flushes. */
   private static final int MIN_CACHE_DIVISOR = 4;
@@ -30,8 +30,7 @@ public final class StateMemory {
   /** A value of 13% of the heap has filled it. */
   private static final int COPIES_PER_LARGE_VALUE = 8;
 
-  /** One for each store. */
-  final Set<KeyEvictor> evictors;
+  private final Set<EvictableStore> stores;
 
   private final long limitBytes;
   private final AtomicLong usedBytes;
@@ -50,7 +49,7 @@ public final class StateMemory {
     uncommittedBytes = new AtomicLong();
     largeValueBytes = new AtomicLong();
     cacheBytes = new AtomicLong(limitBytes - limitBytes / HEADROOM_DIVISOR);
-    evictors = new CopyOnWriteArraySet<>();
+    stores = new CopyOnWriteArraySet<>();
     bytesByJob = new ConcurrentSkipListMap<>();
     jobName = "";
   }
@@ -61,7 +60,7 @@ public final class StateMemory {
     uncommittedBytes = shared.uncommittedBytes;
     largeValueBytes = shared.largeValueBytes;
     cacheBytes = shared.cacheBytes;
-    evictors = shared.evictors;
+    stores = shared.stores;
     bytesByJob = shared.bytesByJob;
     this.jobName = jobName;
   }
@@ -69,6 +68,11 @@ public final class StateMemory {
   /** Returns a view of the same memory whose use counts toward the share of a job. */
   public StateMemory forJob(String name) {
     return new StateMemory(this, name);
+  }
+
+  /** Returns the node's open stores. Each adds and removes itself. */
+  public Set<EvictableStore> getStores() {
+    return stores;
   }
 
   /** Returns {@code settings} for a new store. Its inline runs will stay in memory. */
@@ -82,8 +86,8 @@ public final class StateMemory {
    * its growth above the limit. Any bound that a task has by itself must fall as the node gets more
    * tasks.
    */
-  long getAllowanceBytes() {
-    return limitBytes / ALLOWANCE_DIVISOR / Math.max(1, evictors.size());
+  public long getAllowanceBytes() {
+    return limitBytes / ALLOWANCE_DIVISOR / Math.max(1, stores.size());
   }
 
   /** Returns what each input may still add above the limit, so that none can block another. */
@@ -107,7 +111,7 @@ public final class StateMemory {
             Math.min(byteCount, limitBytes - limitBytes / HEADROOM_DIVISOR)));
     if (byteCount < limitBytes - limitBytes / HEADROOM_DIVISOR && getExcessBytes() > 0) {
       // Idle tasks would not notice.
-      evictors.forEach(KeyEvictor::requestEviction);
+      stores.forEach(EvictableStore::requestEviction);
     }
   }
 
@@ -137,12 +141,12 @@ public final class StateMemory {
   }
 
   /** Leaves room for the changes of one checkpoint, and for a flush until it is stored. */
-  boolean isShareNearlyExhausted() {
+  public boolean isShareNearlyExhausted() {
     return exceedsShare(limitBytes - limitBytes / HEADROOM_DIVISOR);
   }
 
   /** Returns how far the node is above the size at which it evicts keys; negative below that. */
-  long getExcessBytes() {
+  public long getExcessBytes() {
     return usedBytes.get() - cacheBytes.get();
   }
 

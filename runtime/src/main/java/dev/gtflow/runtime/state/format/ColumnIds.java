@@ -1,4 +1,4 @@
-package dev.gtflow.runtime.state;
+package dev.gtflow.runtime.state.format;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,24 +10,24 @@ import java.util.function.Predicate;
  * The numbers by which runs name columns. They never change and are never reused, whereas an
  * upgrade may reorder a store's columns. Number 0 is the head.
  */
-final class ColumnIds {
-  static final int HEAD = 0;
+public final class ColumnIds {
+  public static final int HEAD = 0;
 
   private static final String REMOVED_PREFIX = "#removed-";
 
   private final List<String> names = new ArrayList<>();
   private final Map<String, Integer> idsByName = new HashMap<>();
 
-  ColumnIds(List<String> storedNames) {
+  public ColumnIds(List<String> storedNames) {
     storedNames.forEach(this::getId);
   }
 
-  List<String> getNames() {
+  public List<String> getNames() {
     return names;
   }
 
   /** Adds the further names of {@code other}, unless it gives any number another name. */
-  boolean tryAdopt(List<String> other) {
+  public boolean tryAdopt(List<String> other) {
     int commonCount = Math.min(names.size(), other.size());
     boolean isCompatible = names.subList(0, commonCount).equals(other.subList(0, commonCount));
     if (isCompatible) {
@@ -36,11 +36,11 @@ final class ColumnIds {
     return isCompatible;
   }
 
-  String getName(int id) {
+  public String getName(int id) {
     return names.get(id - 1);
   }
 
-  int getId(String name) {
+  public int getId(String name) {
     return idsByName.computeIfAbsent(
         name,
         added -> {
@@ -53,7 +53,7 @@ final class ColumnIds {
    * Renames the columns that an upgrade has removed. Unloaded keys still hold their content, which
    * must not return if a later upgrade adds the same name. The suffix gives the kind, so it stays.
    */
-  static List<String> retireNames(List<String> names, Predicate<String> isRemoved) {
+  public static List<String> retireNames(List<String> names, Predicate<String> isRemoved) {
     List<String> result = new ArrayList<>();
     for (String name : names) {
       result.add(!isRetired(name) && isRemoved.test(name) ? retireName(result.size(), name) : name);
@@ -62,11 +62,11 @@ final class ColumnIds {
   }
 
   /** {@code index} makes the result unique among the names. */
-  static String retireName(int index, String name) {
+  public static String retireName(int index, String name) {
     return REMOVED_PREFIX + index + "/" + name;
   }
 
-  static boolean isRetired(String name) {
+  public static boolean isRetired(String name) {
     return name.startsWith(REMOVED_PREFIX);
   }
 }

@@ -1,4 +1,4 @@
-package dev.gtflow.runtime.state;
+package dev.gtflow.runtime.state.format;
 
 import static dev.gtflow.runtime.collection.PackedBytes.addToInt;
 import static dev.gtflow.runtime.collection.PackedBytes.computeItemSize;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>list = head index, element count, count since the last checkpoint, start, end, element*
  * </pre>
  */
-final class PackedList {
+public final class PackedList {
   private static final int MAX_BYTES = 2048;
   private static final int HEAD_INDEX = 0;
   private static final int SIZE = 8;
@@ -33,7 +33,7 @@ final class PackedList {
 
   private PackedList() {}
 
-  static byte[] create(long headIndex) {
+  public static byte[] create(long headIndex) {
     byte[] list = new byte[HEADER_BYTES];
     Words.setWord(list, HEAD_INDEX, headIndex);
     setInt(list, START, HEADER_BYTES);
@@ -41,29 +41,29 @@ final class PackedList {
     return list;
   }
 
-  static long getHeadIndex(byte[] list) {
+  public static long getHeadIndex(byte[] list) {
     return Words.getWord(list, HEAD_INDEX);
   }
 
-  static int getSize(byte[] list) {
+  public static int getSize(byte[] list) {
     return getInt(list, SIZE);
   }
 
   /** Returns how many of the first elements a checkpoint holds. */
-  static int getWrittenCount(byte[] list) {
+  public static int getWrittenCount(byte[] list) {
     return Math.max(0, getSize(list) - getInt(list, APPENDED_COUNT));
   }
 
-  static Text getFirst(byte[] list) {
+  public static Text getFirst(byte[] list) {
     return getItem(list, getInt(list, START));
   }
 
-  static boolean hasRoom(byte @Nullable [] list, Text element) {
+  public static boolean hasRoom(byte @Nullable [] list, Text element) {
     return (list == null ? 0 : getLiveBytes(list)) + element.getLength() <= MAX_BYTES;
   }
 
   /** Returns the list, or its replacement. */
-  static byte[] append(byte[] list, Text element) {
+  public static byte[] append(byte[] list, Text element) {
     int itemSize = computeItemSize(element.getLength());
     byte[] result = list;
     if (getInt(list, END) + itemSize > list.length) {
@@ -77,7 +77,7 @@ final class PackedList {
   }
 
   /** Appends the elements of {@code source}. Returns {@code list}, or its replacement. */
-  static byte[] appendAll(byte[] list, byte[] source) {
+  public static byte[] appendAll(byte[] list, byte[] source) {
     byte[] result = list;
     for (int position = getInt(source, START);
         position < getInt(source, END);
@@ -87,7 +87,7 @@ final class PackedList {
     return result;
   }
 
-  static void removeFirst(byte[] list, long count) {
+  public static void removeFirst(byte[] list, long count) {
     for (long remaining = count; remaining > 0; remaining--) {
       setInt(list, START, skipItem(list, getInt(list, START)));
       addToInt(list, SIZE, -1);
@@ -95,7 +95,7 @@ final class PackedList {
     }
   }
 
-  static void visitElements(byte[] list, Consumer<Text> visitor) {
+  public static void visitElements(byte[] list, Consumer<Text> visitor) {
     for (int position = getInt(list, START), end = getInt(list, END);
         position < end;
         position = skipItem(list, position)) {
@@ -103,7 +103,7 @@ final class PackedList {
     }
   }
 
-  static Runnable createUndoAction(byte[] list) {
+  public static Runnable createUndoAction(byte[] list) {
     long headIndex = getHeadIndex(list);
     long counts = Words.getWord(list, SIZE);
     long positions = Words.getWord(list, START);
@@ -117,7 +117,7 @@ final class PackedList {
   /**
    * Writes {@code count} elements after the first {@code skippedCount}, with their index and count.
    */
-  static void writeRange(byte[] list, int skippedCount, int count, Encoder encoder) {
+  public static void writeRange(byte[] list, int skippedCount, int count, Encoder encoder) {
     encoder.writeUnsigned(getHeadIndex(list) + skippedCount);
     encoder.writeUnsigned(count);
     int position = getInt(list, START);
@@ -130,7 +130,7 @@ final class PackedList {
   }
 
   /** Notes that a checkpoint holds all elements, and reclaims the space of the removed ones. */
-  static void markWritten(byte[] list) {
+  public static void markWritten(byte[] list) {
     setInt(list, APPENDED_COUNT, 0);
     compact(list, list);
   }

@@ -1,4 +1,4 @@
-package dev.gtflow.runtime.state;
+package dev.gtflow.runtime.state.format;
 
 import dev.gtflow.api.codec.Text;
 import java.util.Arrays;
@@ -11,9 +11,9 @@ import java.util.HexFormat;
  * <p>A <em>replicated</em> key is imported by every successor of the task. The other reserved keys
  * end with their task.
  */
-final class ReservedKeys {
+public final class ReservedKeys {
   /** Holds all task-level maps and sets, and is replicated. It is the prefix of the other keys. */
-  static final Text TASK_STATE =
+  public static final Text TASK_STATE =
       Text.wrap(HexFormat.of().parseHex("ffffffffffffffffffffff7461736b"), 0, 15);
 
   // The byte after the prefix.
@@ -22,30 +22,30 @@ final class ReservedKeys {
   private static final byte REPLICATED_TAG = 2;
 
   /** Holds the deadlines of all timers. It exists only in runs. */
-  static final Text TIMER_INDEX = createKey(TIMER_INDEX_TAG, new byte[0]);
+  public static final Text TIMER_INDEX = createKey(TIMER_INDEX_TAG, new byte[0]);
 
   private ReservedKeys() {}
 
   /** Returns the reserved form of a key whose state no other task imports. */
-  static Text createLocalKey(byte[] key) {
+  public static Text createLocalKey(byte[] key) {
     return createKey(LOCAL_TAG, key);
   }
 
-  static Text createReplicatedKey(byte[] key) {
+  public static Text createReplicatedKey(byte[] key) {
     return createKey(REPLICATED_TAG, key);
   }
 
   /** Reverses {@link #createLocalKey} and {@link #createReplicatedKey}. */
-  static byte[] removePrefix(Text reserved) {
+  public static byte[] removePrefix(Text reserved) {
     return reserved.slice(TASK_STATE.getLength() + 1, reserved.getLength()).toByteArray();
   }
 
-  static boolean isReserved(Text key) {
+  public static boolean isReserved(Text key) {
     int prefixLength = TASK_STATE.getLength();
     return key.getLength() >= prefixLength && key.slice(0, prefixLength).equals(TASK_STATE);
   }
 
-  static boolean isReplicated(Text key) {
+  public static boolean isReplicated(Text key) {
     int prefixLength = TASK_STATE.getLength();
     return isReserved(key)
         && (key.getLength() == prefixLength || key.getByte(prefixLength) == REPLICATED_TAG);

@@ -1,38 +1,38 @@
-package dev.gtflow.runtime.state;
+package dev.gtflow.runtime.state.table;
 
 import dev.gtflow.api.codec.Text;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 
 /** A one-to-one mapping from the slots of a log's writer to those of the table being restored. */
-final class SlotBindings {
-  static final int NO_SLOT = -1;
+public final class SlotBindings {
+  public static final int NO_SLOT = -1;
 
   // Both hold a slot plus 1, so that a new array has no bindings.
   private int[] localSlots = new int[0];
   private int[] writerSlots = new int[0];
 
   /** For each slot of the writer, its key if that is evicted. */
-  final SlotArray<Text> evictedKeys = new SlotArray<>();
+  public final SlotArray<Text> evictedKeys = new SlotArray<>();
 
-  boolean isUnused() {
+  public boolean isUnused() {
     return localSlots.length == 0;
   }
 
-  int findLocalSlot(int writerSlot) {
+  public int findLocalSlot(int writerSlot) {
     return getSlot(localSlots, writerSlot);
   }
 
-  int findWriterSlot(int localSlot) {
+  public int findWriterSlot(int localSlot) {
     return getSlot(writerSlots, localSlot);
   }
 
-  boolean isBound(int localSlot) {
+  public boolean isBound(int localSlot) {
     return findWriterSlot(localSlot) != NO_SLOT;
   }
 
   /** Replaces the bindings of both slots. {@code localSlot} may be {@link #NO_SLOT}. */
-  void bindSlots(int writerSlot, int localSlot) {
+  public void bindSlots(int writerSlot, int localSlot) {
     evictedKeys.set(writerSlot, null);
 
     writerSlots = setSlot(writerSlots, findLocalSlot(writerSlot), NO_SLOT);
@@ -41,7 +41,7 @@ final class SlotBindings {
     writerSlots = setSlot(writerSlots, localSlot, writerSlot);
   }
 
-  void forEachLocalSlot(IntConsumer action) {
+  public void forEachLocalSlot(IntConsumer action) {
     for (int slot = 0; slot < writerSlots.length; slot++) {
       if (isBound(slot)) {
         action.accept(slot);

@@ -1,9 +1,10 @@
-package dev.gtflow.runtime.state;
+package dev.gtflow.runtime.state.table;
 
+import dev.gtflow.runtime.state.memory.MemoryAccount;
 import java.util.Arrays;
 
 /** A binary heap of slots, ordered by deadline and then by slot. It has no object for an entry. */
-final class DeadlineQueue {
+public final class DeadlineQueue {
   /** Three array elements, in arrays that are on average a third empty. */
   private static final int ENTRY_BYTES = 24;
 
@@ -20,33 +21,33 @@ final class DeadlineQueue {
 
   private int size;
 
-  DeadlineQueue(MemoryAccount account) {
+  public DeadlineQueue(MemoryAccount account) {
     this.account = account;
   }
 
-  boolean contains(int slot) {
+  public boolean contains(int slot) {
     return queuedSlots.contains(slot);
   }
 
-  long getDeadline(int slot) {
+  public long getDeadline(int slot) {
     return deadlines[positions[slot] - 1];
   }
 
   /** Returns the earliest deadline, or {@link Long#MAX_VALUE}. */
-  long getFirstDeadline() {
+  public long getFirstDeadline() {
     return size == 0 ? Long.MAX_VALUE : deadlines[0];
   }
 
   /** Returns whether any slot has a deadline of at most {@code timeMillis}. */
-  boolean hasDueSlot(long timeMillis) {
+  public boolean hasDueSlot(long timeMillis) {
     return size > 0 && deadlines[0] <= timeMillis;
   }
 
-  int getFirstSlot() {
+  public int getFirstSlot() {
     return slots[0];
   }
 
-  void put(int slot, long deadline) {
+  public void put(int slot, long deadline) {
     if (contains(slot)) {
       siftEntry(positions[slot] - 1, slot, deadline);
       return;
@@ -64,13 +65,13 @@ final class DeadlineQueue {
   }
 
   /** The slots from {@code slotLimit} on must have no entry. */
-  void trim(int slotLimit) {
+  public void trim(int slotLimit) {
     positions = Arrays.copyOf(positions, Math.min(slotLimit, positions.length));
     slots = Arrays.copyOf(slots, size);
     deadlines = Arrays.copyOf(deadlines, size);
   }
 
-  void remove(int slot) {
+  public void remove(int slot) {
     if (contains(slot)) {
       int index = positions[slot] - 1;
       queuedSlots.remove(slot);

@@ -1,4 +1,4 @@
-package dev.gtflow.runtime.state;
+package dev.gtflow.runtime.state.format;
 
 import static dev.gtflow.runtime.collection.PackedBytes.addToInt;
 import static dev.gtflow.runtime.collection.PackedBytes.computeItemSize;
@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
  * entry  = six hash bits and two flags, key, value
  * </pre>
  */
-final class MapBucket {
-  static final int FIRST_ENTRY = 4 * Integer.BYTES;
-  static final int NO_ENTRY = -1;
+public final class MapBucket {
+  public static final int FIRST_ENTRY = 4 * Integer.BYTES;
+  public static final int NO_ENTRY = -1;
 
   private static final int MAX_ENTRY_COUNT = 32;
   private static final int MAX_BYTES = 1024;
@@ -40,49 +40,49 @@ final class MapBucket {
 
   private MapBucket() {}
 
-  static byte[] create() {
+  public static byte[] create() {
     byte[] bucket = new byte[FIRST_ENTRY];
     setInt(bucket, END, FIRST_ENTRY);
     return bucket;
   }
 
-  static int getEnd(byte[] bucket) {
+  public static int getEnd(byte[] bucket) {
     return getInt(bucket, END);
   }
 
   /** Returns whether the bucket is too slow to scan or to shift. */
-  static boolean isOverloaded(byte[] bucket) {
+  public static boolean isOverloaded(byte[] bucket) {
     int entryCount = getInt(bucket, ENTRY_COUNT);
     return entryCount > MAX_ENTRY_COUNT || (entryCount > 1 && getEnd(bucket) > MAX_BYTES);
   }
 
-  static int getPresentCount(byte[] bucket) {
+  public static int getPresentCount(byte[] bucket) {
     return getInt(bucket, PRESENT_COUNT);
   }
 
-  static int skipEntry(byte[] bucket, int entry) {
+  public static int skipEntry(byte[] bucket, int entry) {
     return skipItem(bucket, skipItem(bucket, entry + 1));
   }
 
-  static Text getKey(byte[] bucket, int entry) {
+  public static Text getKey(byte[] bucket, int entry) {
     return getItem(bucket, entry + 1);
   }
 
-  static Text getValue(byte[] bucket, int entry) {
+  public static Text getValue(byte[] bucket, int entry) {
     return getItem(bucket, skipItem(bucket, entry + 1));
   }
 
-  static boolean isPresent(byte[] bucket, int entry) {
+  public static boolean isPresent(byte[] bucket, int entry) {
     return entry != NO_ENTRY && (bucket[entry] & REMOVED) == 0;
   }
 
   /** Returns the entry that {@link #findEntry} has found last, or 0. */
-  static int getLastFound(byte[] bucket) {
+  public static int getLastFound(byte[] bucket) {
     return getInt(bucket, LAST_FOUND);
   }
 
   /** Returns the key's entry, which may be a removed one, or {@link #NO_ENTRY}. */
-  static int findEntry(byte[] bucket, Text key, int hash) {
+  public static int findEntry(byte[] bucket, Text key, int hash) {
     int tag = computeTag(hash);
     // A put usually follows a get of its key.
     int lastFound = getLastFound(bucket);
@@ -101,7 +101,7 @@ final class MapBucket {
   }
 
   /** Changes the value of the entry found last, if that has {@code key} and an equal length. */
-  static boolean tryReplaceLastFound(byte[] bucket, Text key, Text value) {
+  public static boolean tryReplaceLastFound(byte[] bucket, Text key, Text value) {
     int entry = getLastFound(bucket);
     if (entry == 0 || !isPresent(bucket, entry) || !getKey(bucket, entry).equals(key)) {
       return false;
@@ -116,7 +116,7 @@ final class MapBucket {
   }
 
   /** Sets a value, or with null removes it. Returns the bucket, or its larger replacement. */
-  static byte[] putEntry(
+  public static byte[] putEntry(
       byte[] bucket, Text key, int hash, @Nullable Text value, boolean isChange) {
     int found = findEntry(bucket, key, hash);
     if (value == null && !isPresent(bucket, found)) {
@@ -143,7 +143,7 @@ final class MapBucket {
   }
 
   /** Writes the changed entries or all, drops the removed ones, and returns how many it wrote. */
-  static int writeEntries(byte[] bucket, boolean isFull, Encoder encoder) {
+  public static int writeEntries(byte[] bucket, boolean isFull, Encoder encoder) {
     int writtenCount = 0;
     int keptEnd = FIRST_ENTRY;
     for (int entry = FIRST_ENTRY, end = getEnd(bucket); entry < end; ) {
@@ -151,8 +151,7 @@ final class MapBucket {
       if (isFull || (bucket[entry] & CHANGED) != 0) {
         bucket[entry] &= ~CHANGED;
         Codecs.TEXT.write(encoder, getKey(bucket, entry));
-        CellColumn.writeOptionalBytes(
-            encoder, isPresent(bucket, entry) ? getValue(bucket, entry) : null);
+        OptionalBytes.write(encoder, isPresent(bucket, entry) ? getValue(bucket, entry) : null);
         writtenCount++;
       }
       if (isPresent(bucket, entry)) {
@@ -170,7 +169,7 @@ final class MapBucket {
   }
 
   /** Returns the bucket, or a smaller replacement if it is more than half empty. */
-  static byte[] trim(byte[] bucket) {
+  public static byte[] trim(byte[] bucket) {
     return getEnd(bucket) < bucket.length / 2 ? Arrays.copyOf(bucket, getEnd(bucket)) : bucket;
   }
 

@@ -1,8 +1,9 @@
-package dev.gtflow.runtime.state;
+package dev.gtflow.runtime.state.table;
 
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.codec.Words;
 import dev.gtflow.runtime.guard.JobThread;
+import dev.gtflow.runtime.state.memory.MemoryAccount;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -13,11 +14,12 @@ import org.jspecify.annotations.Nullable;
  * caller's words, so that a lookup and an update share cache lines. A key of up to 15 bytes is
  * stored in the row; a longer one is represented there by its hash.
  */
-final class KeyTable {
-  static final int KEY_WORD_COUNT = 2;
+public final class KeyTable {
+  public static final int KEY_WORD_COUNT = 2;
 
-  static final int MAX_INLINE_LENGTH = 15;
-  static final int MIN_SHRINKING_SLOT_COUNT = 64;
+  public static final int WORDS_PER_CACHE_LINE = 8;
+  public static final int MAX_INLINE_LENGTH = 15;
+  public static final int MIN_SHRINKING_SLOT_COUNT = 64;
   private static final int TAG_SHIFT = 56;
   private static final long LONG_KEY_TAG = 0xFFL << TAG_SHIFT;
   private static final int INITIAL_CAPACITY = 16;
@@ -25,7 +27,7 @@ final class KeyTable {
   private static final int GROWTH_DIVISOR = 4;
 
   /** Replaced when the table grows. The second word of a free slot is 0. */
-  long[] rows;
+  public long[] rows;
 
   private final int rowLength;
   private final MemoryAccount memory;
@@ -47,7 +49,7 @@ final class KeyTable {
   private long accountedBytes;
   private int firstFreeSlot = -1;
 
-  KeyTable(int rowLength, MemoryAccount memory, SplittableRandom random) {
+  public KeyTable(int rowLength, MemoryAccount memory, SplittableRandom random) {
     this.rowLength = rowLength;
     this.memory = memory;
     firstSeed = random.nextLong();
@@ -55,55 +57,55 @@ final class KeyTable {
     rows = new long[INITIAL_CAPACITY * rowLength];
   }
 
-  int getKeyCount() {
+  public int getKeyCount() {
     return keyCount;
   }
 
-  long getInsertionCount() {
+  public long getInsertionCount() {
     return insertionCount;
   }
 
   /**
    * Returns by how much the arrays exceed the needs of the keys. Only {@link #trimSlots} frees it.
    */
-  long computeUnusedBytes() {
+  public long computeUnusedBytes() {
     long arrayBytes = (long) Long.BYTES * rows.length + (long) Integer.BYTES * index.length;
     return slotLimit <= MIN_SHRINKING_SLOT_COUNT * 2
         ? 0
         : Math.max(0, arrayBytes - estimateKeyBytes());
   }
 
-  boolean hasLongKeys() {
+  public boolean hasLongKeys() {
     return longKeyCount > 0;
   }
 
   /** Returns a bound on the slots in use. */
-  int getSlotLimit() {
+  public int getSlotLimit() {
     return slotLimit;
   }
 
-  int getRowOffset(int slot) {
+  public int getRowOffset(int slot) {
     return slot * rowLength;
   }
 
-  boolean isOccupied(int slot) {
+  public boolean isOccupied(int slot) {
     return rows[getRowOffset(slot) + 1] != 0;
   }
 
-  long computeFirstWord(byte[] key, int offset, int length) {
+  public long computeFirstWord(byte[] key, int offset, int length) {
     return length <= MAX_INLINE_LENGTH
         ? readFirstWord(key, offset, length)
         : hashLongKey(key, offset, length);
   }
 
   /** Returns the first word of an inline key. */
-  static long readFirstWord(byte[] key, int offset, int length) {
+  public static long readFirstWord(byte[] key, int offset, int length) {
     return length < Long.BYTES
         ? Words.getPartialWord(key, offset, length)
         : Words.getWord(key, offset);
   }
 
-  static long computeSecondWord(byte[] key, int offset, int length) {
+  public static long computeSecondWord(byte[] key, int offset, int length) {
     if (length > MAX_INLINE_LENGTH) {
       return LONG_KEY_TAG;
     }
@@ -113,20 +115,20 @@ final class KeyTable {
         : tag | Words.getPartialWord(key, offset + Long.BYTES, length - Long.BYTES);
   }
 
-  static long computeLengthTag(int length) {
+  public static long computeLengthTag(int length) {
     return (length + 1L) << TAG_SHIFT;
   }
 
-  int hashKey(long first, long second) {
+  public int hashKey(long first, long second) {
     return (int) hashWords(first, second);
   }
 
-  int getHomeEntry(int hash) {
+  public int getHomeEntry(int hash) {
     return index[hash & (index.length - 1)];
   }
 
   /** Returns the first slot whose key has {@code hash}, or 0 if there is none. It reads no row. */
-  int predictSlot(int hash) {
+  public int predictSlot(int hash) {
     int mask = index.length - 1;
     int position = hash & mask;
     int entry = index[position];
@@ -138,23 +140,38 @@ final class KeyTable {
   }
 
   /** Loads both ends of the slot's key into the cache, if {@code second} marks a long key. */
-  int loadLongKey(int slot, long second) {
+  public int loadLongKey(int slot, long second) {
     byte[] key = second == LONG_KEY_TAG ? longKeys.get(slot) : null;
     return key == null ? 0 : key[key.length - 1];
   }
 
-  boolean hasInlineKey(int slot, long first, long second) {
+  /**
+   * Loads a word in every cache line of a row, and returns their sum. Constant offsets share a
+   * bounds check, so that more rows fit in the processor's instruction window.
+   */
+  public static long loadWords(long[] words, int start, int length) {
+    long sum = words[start] + words[start + length - 1];
+    if (length > 2 * WORDS_PER_CACHE_LINE) {
+      for (int word = 3 * WORDS_PER_CACHE_LINE; word < length; word += WORDS_PER_CACHE_LINE) {
+        sum += words[start + word];
+      }
+      return sum + words[start + WORDS_PER_CACHE_LINE] + words[start + 2 * WORDS_PER_CACHE_LINE];
+    }
+    return length > WORDS_PER_CACHE_LINE ? sum + words[start + WORDS_PER_CACHE_LINE] : sum;
+  }
+
+  public boolean hasInlineKey(int slot, long first, long second) {
     return hasKeyWords(slot, first, second) && second != LONG_KEY_TAG;
   }
 
   /** For a long key, this compares only its hash. */
-  boolean hasKeyWords(int slot, long first, long second) {
+  public boolean hasKeyWords(int slot, long first, long second) {
     int row = getRowOffset(slot);
     return rows[row] == first && rows[row + 1] == second;
   }
 
   /** Returns the key's slot. A new key gets a zeroed row, and the complement of its slot. */
-  int findOrInsert(byte[] key, int offset, int length) {
+  public int findOrInsert(byte[] key, int offset, int length) {
     long first = computeFirstWord(key, offset, length);
     long second = computeSecondWord(key, offset, length);
     int hash = hashKey(first, second);
@@ -178,7 +195,7 @@ final class KeyTable {
   /**
    * Returns the key's slot, or -1. {@link #findOrInsert} has its own loop, since records run it.
    */
-  int findSlot(byte[] key, int offset, int length) {
+  public int findSlot(byte[] key, int offset, int length) {
     long first = computeFirstWord(key, offset, length);
     long second = computeSecondWord(key, offset, length);
     int mask = index.length - 1;
@@ -192,7 +209,7 @@ final class KeyTable {
     return -1;
   }
 
-  void remove(int slot) {
+  public void remove(int slot) {
     int mask = index.length - 1;
     int gap = hashSlot(slot) & mask;
     while ((index[gap] & mask) != slot + 1) {
@@ -218,7 +235,7 @@ final class KeyTable {
   }
 
   /** Returns a view of the key that is valid until the next call. */
-  Text getKey(int slot) {
+  public Text getKey(int slot) {
     int row = getRowOffset(slot);
     if (rows[row + 1] == LONG_KEY_TAG) {
       byte[] key = Objects.requireNonNull(longKeys.get(slot));
@@ -227,12 +244,12 @@ final class KeyTable {
     return unpackWords(rows[row], rows[row + 1], inlineKey);
   }
 
-  static boolean isLongKey(long second) {
+  public static boolean isLongKey(long second) {
     return second == LONG_KEY_TAG;
   }
 
   /** Returns the bytes of an inline key, as a view of {@code buffer}. */
-  static Text unpackWords(long first, long second, byte[] buffer) {
+  public static Text unpackWords(long first, long second, byte[] buffer) {
     Words.setWord(buffer, 0, first);
     Words.setWord(buffer, Long.BYTES, second);
     return Text.wrap(buffer, 0, (int) (second >>> TAG_SHIFT) - 1);
@@ -265,7 +282,7 @@ final class KeyTable {
   }
 
   /** Frees the memory of the slots from {@code capacity} on, which must all be free. */
-  void trimSlots(int capacity) {
+  public void trimSlots(int capacity) {
     slotLimit = capacity;
     longKeys.trim(capacity);
     resize(capacity);

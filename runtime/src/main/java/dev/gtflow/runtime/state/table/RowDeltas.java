@@ -1,7 +1,8 @@
-package dev.gtflow.runtime.state;
+package dev.gtflow.runtime.state.table;
 
 import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.runtime.state.memory.MemoryAccount;
 import java.util.Arrays;
 
 /**
@@ -10,9 +11,9 @@ import java.util.Arrays;
  * change tracking off the per-record path. A large table has copies only of its recently selected
  * rows. If most of those are selected once, {@link BatchRows} takes each first selection.
  */
-final class RowDeltas {
+public final class RowDeltas {
   /** The word index of a field whose differences {@link #readDelta} drops. */
-  static final int NO_WORD = -1;
+  public static final int NO_WORD = -1;
 
   private static final int MAX_RETAINED_WORD_COUNT = 1 << 21;
 
@@ -34,28 +35,28 @@ final class RowDeltas {
   /** For each saved slot, the index of its fields in {@link #copies}. */
   private int[] copyOffsets = new int[0];
 
-  RowDeltas(KeyTable table, MemoryAccount account) {
+  public RowDeltas(KeyTable table, MemoryAccount account) {
     this.table = table;
     this.account = account;
     fieldCount = table.getRowOffset(1) - KeyTable.KEY_WORD_COUNT;
     batch = new BatchRows(table, account, fieldCount);
   }
 
-  boolean isSparse() {
+  public boolean isSparse() {
     return isSparse;
   }
 
-  BatchRows getBatch() {
+  public BatchRows getBatch() {
     return batch;
   }
 
   /** Returns whether the slot has a copy that lasts until the next section. */
-  boolean isSaved(int slot) {
+  public boolean isSaved(int slot) {
     return savedSlots.contains(slot);
   }
 
   /** Must precede a row's changes. The other methods take only slots saved since {@link #trim}. */
-  void saveRow(int slot) {
+  public void saveRow(int slot) {
     if (slot >= savedPrefixLength && !savedSlots.contains(slot)) {
       saveMissingRow(slot);
     }
@@ -65,7 +66,7 @@ final class RowDeltas {
    * Drops the copies if the table is large, or memory is scarce. All changes must have been
    * written.
    */
-  void trim() {
+  public void trim() {
     if (isSparse || account.isNodeMemoryScarce()) {
       // A buffer that an idle task keeps must be a small part of its state.
       boolean isReused =
@@ -80,7 +81,7 @@ final class RowDeltas {
   }
 
   /** Drops all copies. All changes must have been written. */
-  void clear() {
+  public void clear() {
     batch.clear();
     savedSlots = new SlotSet();
     setCopies(new long[0]);
@@ -90,7 +91,7 @@ final class RowDeltas {
     isSparse = account.isNodeMemoryScarce();
   }
 
-  void markCheckpointed(int slot) {
+  public void markCheckpointed(int slot) {
     if (savedSlots.contains(slot)) {
       System.arraycopy(table.rows, getFieldOffset(slot), copies, copyOffsets[slot], fieldCount);
     }
@@ -127,14 +128,14 @@ final class RowDeltas {
   }
 
   /** Loads the slot's row and its copy into the cache, and returns an arbitrary sum of them. */
-  long loadRow(int slot) {
+  public long loadRow(int slot) {
     return fieldCount == 0
         ? 0
-        : KeyPrefetcher.loadWords(table.rows, getFieldOffset(slot), fieldCount)
-            + KeyPrefetcher.loadWords(copies, copyOffsets[slot], fieldCount);
+        : KeyTable.loadWords(table.rows, getFieldOffset(slot), fieldCount)
+            + KeyTable.loadWords(copies, copyOffsets[slot], fieldCount);
   }
 
-  boolean hasChanges(int slot) {
+  public boolean hasChanges(int slot) {
     int start = getFieldOffset(slot);
     int copyStart = copyOffsets[slot];
     return !Arrays.equals(
@@ -142,13 +143,13 @@ final class RowDeltas {
   }
 
   /** Writes the slot's changes, and returns whether any changed field is now nonzero. */
-  boolean writeDelta(int slot, Encoder encoder) {
+  public boolean writeDelta(int slot, Encoder encoder) {
     return writeDelta(
         table.rows, getFieldOffset(slot), copies, copyOffsets[slot], fieldCount, encoder);
   }
 
   /** Like {@link #writeDelta(int, Encoder)}, for the fields and their copies at two offsets. */
-  static boolean writeDelta(
+  public static boolean writeDelta(
       long[] rows,
       int fieldOffset,
       long[] copies,
@@ -179,7 +180,7 @@ final class RowDeltas {
    * Appends one slot's differences, and their positions in the table, from index {@code count} on.
    * Returns the new count.
    */
-  static int readDelta(
+  public static int readDelta(
       Decoder decoder, int row, int[] wordIndexes, int[] positions, long[] differences, int count) {
     int index = count;
     for (int group = 0; group < wordIndexes.length; group += Long.SIZE) {

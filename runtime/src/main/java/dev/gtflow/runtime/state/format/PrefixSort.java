@@ -1,4 +1,4 @@
-package dev.gtflow.runtime.state;
+package dev.gtflow.runtime.state.format;
 
 import dev.gtflow.api.codec.Text;
 import java.util.ArrayDeque;
@@ -9,7 +9,7 @@ import java.util.function.IntFunction;
  * Sorts entries by distinct byte strings, three bytes at a time. Each step sorts primitive numbers,
  * whereas a comparator would follow two references for every comparison.
  */
-final class PrefixSort {
+public final class PrefixSort {
   private static final int STEP_BYTES = 3;
 
   /** Entries whose first {@code depth} bytes are equal. */
@@ -21,7 +21,7 @@ final class PrefixSort {
    * Sorts the elements from {@code start} to before {@code end}. Their low halves are the entries,
    * and their high halves are overwritten. {@code getBytes} may return a reused view.
    */
-  static void sortEntries(long[] order, int start, int end, IntFunction<Text> getBytes) {
+  public static void sortEntries(long[] order, int start, int end, IntFunction<Text> getBytes) {
     ArrayDeque<Group> groups = new ArrayDeque<>();
     groups.push(new Group(start, end, 0));
     while (!groups.isEmpty()) {
@@ -41,7 +41,7 @@ final class PrefixSort {
   }
 
   /** Returns the end of the sorted elements that share the high half of {@code order[start]}. */
-  static int findGroupEnd(long[] order, int start, int limit) {
+  public static int findGroupEnd(long[] order, int start, int limit) {
     int end = start + 1;
     while (end < limit && order[end] >> Integer.SIZE == order[start] >> Integer.SIZE) {
       end++;

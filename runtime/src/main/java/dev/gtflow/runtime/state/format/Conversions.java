@@ -1,4 +1,4 @@
-package dev.gtflow.runtime.state;
+package dev.gtflow.runtime.state.format;
 
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.codec.Text;
@@ -18,11 +18,11 @@ import java.util.Optional;
  * The migrations that a store's runs have outlived. An entry's schema number is the count of those
  * before its flush, and it passes through all later ones when it is read.
  */
-final class Conversions {
-  private static final WireFormat<History> FORMAT = WireFormat.of(History.class);
+public final class Conversions {
+  private static final WireFormat<StepList> FORMAT = WireFormat.of(StepList.class);
 
   /** One migration. It lists only the columns whose encoding it changes, or which it removes. */
-  record Step(MigrationRules rules, List<Change> changes) {}
+  public record Step(MigrationRules rules, List<Change> changes) {}
 
   /**
    * What a migration does to one column.
@@ -31,7 +31,7 @@ final class Conversions {
    * @param suffix what the column's name adds to its state's
    * @param to the new schemas of the state, or none if it is removed
    */
-  record Change(int id, int targetId, StateSpec from, String suffix, List<Schema> to) {}
+  public record Change(int id, int targetId, StateSpec from, String suffix, List<Schema> to) {}
 
   /**
    * Converts one column from one schema number to the present one.
@@ -39,8 +39,8 @@ final class Conversions {
    * @param first describes the stored content
    * @param fieldMaps for a row, each step's old index of each new field, or -1
    */
-  record Conversion(Change first, List<ValueConverter> converters, List<int[]> fieldMaps) {
-    Text convertValue(Text stored) {
+  public record Conversion(Change first, List<ValueConverter> converters, List<int[]> fieldMaps) {
+    public Text convertValue(Text stored) {
       Text value = stored;
       for (ValueConverter converter : converters) {
         byte[] bytes =
@@ -50,7 +50,7 @@ final class Conversions {
       return value;
     }
 
-    long[] convertRow(long[] stored) {
+    public long[] convertRow(long[] stored) {
       long[] fields = stored;
       for (int[] oldIndexes : fieldMaps) {
         long[] previous = fields;
@@ -63,26 +63,26 @@ final class Conversions {
     }
   }
 
-  private record History(List<Step> steps) {}
+  private record StepList(List<Step> steps) {}
 
   private record StoredColumn(int id, int schemaNumber) {}
 
   private final Map<StoredColumn, Optional<Conversion>> conversions = new HashMap<>();
   private List<Step> steps;
 
-  Conversions(List<Step> steps) {
+  public Conversions(List<Step> steps) {
     this.steps = steps;
   }
 
-  static Conversions decode(Bytes encoded) {
+  public static Conversions decode(Bytes encoded) {
     return new Conversions(encoded.isEmpty() ? List.of() : FORMAT.decode(encoded).steps());
   }
 
-  Bytes encode() {
-    return steps.isEmpty() ? Bytes.EMPTY : FORMAT.encode(new History(steps));
+  public Bytes encode() {
+    return steps.isEmpty() ? Bytes.EMPTY : FORMAT.encode(new StepList(steps));
   }
 
-  List<Step> getSteps() {
+  public List<Step> getSteps() {
     return steps;
   }
 
@@ -93,19 +93,19 @@ final class Conversions {
   }
 
   /** Returns the number that a flush gives its entries. */
-  int getSchemaNumber() {
+  public int getSchemaNumber() {
     return steps.size();
   }
 
   /** Returns empty if the column's encoding has not changed since {@code schemaNumber}. */
-  Optional<Conversion> findConversion(int id, int schemaNumber) {
+  public Optional<Conversion> findConversion(int id, int schemaNumber) {
     return schemaNumber == steps.size()
         ? Optional.empty()
         : conversions.computeIfAbsent(new StoredColumn(id, schemaNumber), this::createConversion);
   }
 
   /** Converts the value of an entry of a large collection. */
-  Text convertEntry(int id, int schemaNumber, Text value) {
+  public Text convertEntry(int id, int schemaNumber, Text value) {
     Optional<Conversion> conversion = findConversion(id, schemaNumber);
     return conversion.isPresent() ? conversion.get().convertValue(value) : value;
   }

@@ -1,61 +1,64 @@
-package dev.gtflow.runtime.state;
+package dev.gtflow.runtime.state.memory;
 
 /**
  * One task's share of the {@link StateMemory}, reported in steps to keep atomics off each record.
  */
-final class MemoryAccount {
-  static final long REPORT_STEP_BYTES = 16 << 10;
+public final class MemoryAccount {
+  /** The limit of one value, whatever the node's memory. */
+  public static final int MAX_VALUE_BYTES = 512 << 20;
+
+  private static final long REPORT_STEP_BYTES = 16 << 10;
 
   private final StateMemory memory;
   private long usedBytes;
   private volatile long reportedBytes;
   private long largestValueBytes;
 
-  MemoryAccount(StateMemory memory) {
+  public MemoryAccount(StateMemory memory) {
     this.memory = memory;
   }
 
-  long getUsedBytes() {
+  public long getUsedBytes() {
     return usedBytes;
   }
 
   /** Any thread may call this. */
-  long getReportedBytes() {
+  public long getReportedBytes() {
     return reportedBytes;
   }
 
-  boolean isNodeMemoryScarce() {
+  public boolean isNodeMemoryScarce() {
     return memory.isScarce();
   }
 
-  boolean isNodeUnderPressure() {
+  public boolean isNodeUnderPressure() {
     return memory.getUsedBytes() > memory.getLimitBytes() / 4;
   }
 
   /** Returns whether the node has room for the copies that a checkpoint makes of such a value. */
-  boolean tryReserveLargeValue(int byteCount) {
+  public boolean tryReserveLargeValue(int byteCount) {
     if (byteCount > largestValueBytes
-        && byteCount <= StateCodec.MAX_VALUE_LIMIT_BYTES
+        && byteCount <= MAX_VALUE_BYTES
         && memory.tryAddLargeValueBytes(byteCount - largestValueBytes)) {
       largestValueBytes = byteCount;
     }
     return byteCount <= largestValueBytes;
   }
 
-  void close() {
+  public void close() {
     addBytes(-usedBytes);
     memory.removeLargeValueBytes(largestValueBytes);
     largestValueBytes = 0;
   }
 
-  void addBytes(long byteCount) {
+  public void addBytes(long byteCount) {
     usedBytes += byteCount;
     if (Math.abs(usedBytes - reportedBytes) >= REPORT_STEP_BYTES || usedBytes == 0) {
       reportBytes();
     }
   }
 
-  void reportBytes() {
+  public void reportBytes() {
     memory.addBytes(usedBytes - reportedBytes);
     reportedBytes = usedBytes;
   }

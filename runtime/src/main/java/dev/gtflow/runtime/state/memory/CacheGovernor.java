@@ -1,4 +1,4 @@
-package dev.gtflow.runtime.state;
+package dev.gtflow.runtime.state.memory;
 
 import dev.gtflow.protocol.env.HeapShares;
 import dev.gtflow.protocol.env.MemoryBudget;

@@ -1,6 +1,7 @@
-package dev.gtflow.runtime.state;
+package dev.gtflow.runtime.state.table;
 
 import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.runtime.state.memory.MemoryAccount;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -8,7 +9,10 @@ import java.util.BitSet;
  * Copies of the rows that one batch of records has selected. Their deltas are encoded right after
  * that batch, while the processor's cache holds both. A checkpoint would load each from memory.
  */
-final class BatchRows {
+public final class BatchRows {
+  /** The rows and records of one batch should take a fraction of the second-level cache. */
+  public static final int MAX_ROW_COUNT = 1024;
+
   private final KeyTable table;
   private final MemoryAccount account;
   private final int fieldCount;
@@ -30,7 +34,7 @@ final class BatchRows {
   private long recordCount;
   private boolean isEnabled;
 
-  BatchRows(KeyTable table, MemoryAccount account, int fieldCount) {
+  public BatchRows(KeyTable table, MemoryAccount account, int fieldCount) {
     this.table = table;
     this.account = account;
     this.fieldCount = fieldCount;
@@ -40,11 +44,11 @@ final class BatchRows {
   boolean trySaveRow(int slot) {
     if (batchSlots.contains(slot)) {
       return true;
-    } else if (!isEnabled || rowCount == KeyPrefetcher.BATCH_SIZE || encodedSlots.contains(slot)) {
+    } else if (!isEnabled || rowCount == MAX_ROW_COUNT || encodedSlots.contains(slot)) {
       return false;
     }
     if (rowCount == slots.length) {
-      resize(Math.min(KeyPrefetcher.BATCH_SIZE, 2 * rowCount + 1));
+      resize(Math.min(MAX_ROW_COUNT, 2 * rowCount + 1));
     }
     System.arraycopy(table.rows, getFieldOffset(slot), copies, rowCount * fieldCount, fieldCount);
     slots[rowCount++] = slot;
@@ -52,12 +56,12 @@ final class BatchRows {
     return true;
   }
 
-  void countRecords(int count) {
+  public void countRecords(int count) {
     recordCount += count;
   }
 
   /** Encodes the deltas of the bound slots, and adds those that may need an update to a set. */
-  void finishBatch(SlotSet boundSlots, BitSet updatedSlots) {
+  public void finishBatch(SlotSet boundSlots, BitSet updatedSlots) {
     long[] rows = table.rows;
     for (int index = 0; index < rowCount; index++) {
       int slot = slots[index];
@@ -82,12 +86,12 @@ final class BatchRows {
     rowCount = 0;
   }
 
-  boolean hasUnboundChanges(int slot) {
+  public boolean hasUnboundChanges(int slot) {
     return changedUnboundSlots.contains(slot);
   }
 
   /** Writes the deltas of the finished batches. */
-  void writeDeltas(Encoder encoder) {
+  public void writeDeltas(Encoder encoder) {
     encoder.writeRaw(deltas.getArray(), 0, deltas.getLength());
     encoder.writeUnsigned(0);
   }
@@ -96,7 +100,7 @@ final class BatchRows {
    * Follows a section with {@code selectedCount} keys. Batches stay off while keys repeat, since a
    * second delta would enlarge the log.
    */
-  void finishSection(int selectedCount) {
+  public void finishSection(int selectedCount) {
     isEnabled = fieldCount > 0 && selectedCount > recordCount / 3 * 2;
     recordCount = 0;
     encodedSlots = new SlotSet();
@@ -109,7 +113,7 @@ final class BatchRows {
   }
 
   /** Drops the copies of the unfinished batch. */
-  void clear() {
+  public void clear() {
     for (; rowCount > 0; rowCount--) {
       batchSlots.remove(slots[rowCount - 1]);
     }

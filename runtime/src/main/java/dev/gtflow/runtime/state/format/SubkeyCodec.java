@@ -1,4 +1,4 @@
-package dev.gtflow.runtime.state;
+package dev.gtflow.runtime.state.format;
 
 import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
@@ -9,7 +9,7 @@ import dev.gtflow.runtime.collection.Subkeys;
 import java.util.List;
 
 /** Converts between a subkey and its two parts: a position, and an encoded id. */
-final class SubkeyCodec {
+public final class SubkeyCodec {
   private static final int RETAINED_SUBKEY_BYTES = 256;
 
   /**
@@ -22,13 +22,13 @@ final class SubkeyCodec {
   private final byte[] subkeyBuffer = new byte[RETAINED_SUBKEY_BYTES];
 
   /** {@code idKinds} are those of the id's parts. */
-  SubkeyCodec(List<Schema.Kind> idKinds) {
+  public SubkeyCodec(List<Schema.Kind> idKinds) {
     hasIntegerIds =
         idKinds.equals(List.of(Schema.Kind.LONG)) || idKinds.equals(List.of(Schema.Kind.INT));
   }
 
   /** Returns a view that is valid until the next call. */
-  Text createSubkey(long position, Text id) {
+  public Text createSubkey(long position, Text id) {
     if (hasIntegerIds) {
       return createIntegerSubkey(
           position, idDecoder.reset(id.getArray(), id.getOffset(), id.getLength()).readUnsigned());
@@ -41,7 +41,7 @@ final class SubkeyCodec {
   }
 
   /** Equals {@link #createSubkey(long, Text)} with the encoding of {@code Codecs.LONG}. */
-  Text createSubkey(long position, long id) {
+  public Text createSubkey(long position, long id) {
     return createIntegerSubkey(position, (id << 1) ^ (id >> (Long.SIZE - 1)));
   }
 
@@ -53,7 +53,7 @@ final class SubkeyCodec {
   }
 
   /** Appends the encoded id of {@code subkey}, and returns a view of all that was encoded. */
-  Text appendId(Text subkey, Encoder encoder) {
+  public Text appendId(Text subkey, Encoder encoder) {
     int start = subkey.getOffset() + Long.BYTES;
     int length = subkey.getLength() - Long.BYTES;
     if (hasIntegerIds) {

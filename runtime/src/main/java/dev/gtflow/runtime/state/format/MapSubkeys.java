@@ -1,4 +1,4 @@
-package dev.gtflow.runtime.state;
+package dev.gtflow.runtime.state.format;
 
 import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * that a map of ascending keys is appended to. A varint starts with its lowest bits, and would
  * scatter them. Any other key is its own subkey.
  */
-final class MapSubkeys {
+public final class MapSubkeys {
   /** An int is usually small or a category, and eight bytes for it would waste memory. */
   private static final Set<Schema.Kind> POSITION_KINDS =
       Set.of(Schema.Kind.LONG, Schema.Kind.INSTANT, Schema.Kind.DATE);
@@ -23,7 +23,7 @@ final class MapSubkeys {
   private final @Nullable SubkeyCodec codec;
   private final Decoder decoder = new Decoder();
 
-  MapSubkeys(Schema keySchema) {
+  public MapSubkeys(Schema keySchema) {
     List<Schema.Kind> kinds = streamKinds(keySchema).toList();
     if (!kinds.isEmpty() && POSITION_KINDS.contains(kinds.get(0))) {
       // An instant's nanoseconds start the id.
@@ -35,7 +35,7 @@ final class MapSubkeys {
   }
 
   /** Returns a view that is valid until the next call. */
-  Text createSubkey(Text key) {
+  public Text createSubkey(Text key) {
     if (codec == null) {
       return key;
     }
@@ -44,7 +44,7 @@ final class MapSubkeys {
   }
 
   /** Returns the encoded key of {@code subkey}. */
-  Text createKey(Text subkey) {
+  public Text createKey(Text subkey) {
     if (codec == null) {
       return subkey;
     }
