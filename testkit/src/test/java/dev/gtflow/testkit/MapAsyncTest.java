@@ -137,6 +137,18 @@ class MapAsyncTest {
   }
 
   @Test
+  void reportsAServiceErrorOnOneBoundedLine() {
+    IOException error = new IOException("503\n\u001b[2J" + "x".repeat(100_000));
+    Job job = createJob(OPTIONS, (line, key) -> failedFuture(error));
+
+    assertThatThrownBy(() -> runLines(new JobTester(job, Map.of(), 0), List.of("a,1")))
+        .message()
+        .contains("waits for its calls", "503")
+        .doesNotContain("503\n", "\u001b")
+        .hasSizeLessThan(2_000);
+  }
+
+  @Test
   void refusesToLoseAnOrderSilently() {
     Job job =
         (pipeline, parameters) ->

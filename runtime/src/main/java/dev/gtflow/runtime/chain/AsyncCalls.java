@@ -259,7 +259,10 @@ final class AsyncCalls implements AsyncOperator.Scheduler, Bounded {
             + " are in flight, and the oldest has waited "
             + TimeUnit.NANOSECONDS.toSeconds(getWaitNanos())
             + " s"
-            + attempts.findFailure().map(cause -> "; an attempt failed with " + cause).orElse(""));
+            + attempts
+                .findFailure()
+                .map(cause -> "; an attempt failed with " + StageFailure.abbreviate(cause))
+                .orElse(""));
   }
 
   /** Reads the restored queues, once. No key may be active. */

@@ -110,6 +110,10 @@ final class DeadLetterGuard {
     runAtomically(unused -> action.run(), action, unused -> description.get());
   }
 
+  /**
+   * The emissions cannot re-enter this stage. That would take a flush of a keyed stage before it,
+   * which only a later keyed stage starts, and the planner fuses none behind a merge of inputs.
+   */
   private void invoke(
       OneInputOperator<Object> operator, Object record, Function<Object, String> formatter) {
     runAtomically(operator, record, formatter);

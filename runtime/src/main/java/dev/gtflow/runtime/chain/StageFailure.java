@@ -54,7 +54,7 @@ public final class StageFailure extends RuntimeException {
   }
 
   /** Also escapes control characters, which could forge log lines or command a terminal. */
-  private static String abbreviate(Object value) {
+  static String abbreviate(Object value) {
     String text = String.valueOf(value);
     return CONTROL_CHARACTER
         .matcher(
