@@ -184,10 +184,10 @@ final class InputSelector {
     }
   }
 
-  /** Leaves a quarter of the state memory, so that no other task is paused. */
+  /** Stores the queued input of a carried channel, as far as the state memory allows. */
   private void moveToBacklog(ChannelPlan channel) {
     BatchQueue queue = ports.getChannelQueue(channel);
-    while (!queue.isEmpty() && memory.getUsedBytes() < memory.getLimitBytes() / 4 * 3) {
+    while (!queue.isEmpty() && memory.hasBacklogCapacity()) {
       Bytes batch = queue.peekRecords();
       Bytes records = batch.slice(0, countCarriableBytes(channel, batch)).compact();
       if (records.length() > 0) {
@@ -267,7 +267,7 @@ final class InputSelector {
 
   private void addBacklogBytes(long byteCount) {
     backlogBytes += byteCount;
-    memory.addBytes(byteCount);
+    memory.addBacklogBytes(byteCount);
   }
 
   private boolean isCarried(int channelId) {

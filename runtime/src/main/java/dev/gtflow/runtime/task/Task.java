@@ -34,6 +34,8 @@ import dev.gtflow.runtime.query.TaskQueries;
 import dev.gtflow.runtime.spec.TaskPhase;
 import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.memory.StateMemory;
+import dev.gtflow.runtime.state.KeyedStore;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import dev.gtflow.storage.Log;
 import java.util.List;
 import java.util.Optional;
@@ -439,8 +441,7 @@ public final class Task implements TaskContext, ChannelContext {
             // It needs only the key selectors, to reroute its output.
             return;
           }
-          ChainDriver driver =
-              new ChainDriver(spec, phase, code.join(), ports, loader.createStore(), loop, queries);
+          ChainDriver driver = createDriver(code.join());
           addComponent(driver);
 
           addParticipant(SectionNames.KEYED_STATE, driver.getStore().getLog());
@@ -450,6 +451,17 @@ public final class Task implements TaskContext, ChannelContext {
           executeOnMainLoop(() -> host.addChainGauges(driver.getStore(), driver::getRecordCounts));
         });
     created.complete(null);
+  }
+
+  private ChainDriver createDriver(LoadedJob code) {
+    KeyedStore store = loader.createStore();
+    try {
+      return new ChainDriver(spec, phase, code, ports, store, loop, queries);
+    } catch (RuntimeException | Error e) {
+      // The node's state memory refers to every open store, and so to the job's classes.
+      store.close();
+      throw e;
+    }
   }
 
   /** Completes when a durable checkpoint covers the state that it returns. */

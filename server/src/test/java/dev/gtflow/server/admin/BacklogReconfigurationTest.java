@@ -16,6 +16,7 @@ import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.runtime.spec.TaskSettings;
+import dev.gtflow.runtime.state.StateMemory;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.List;
@@ -60,6 +61,44 @@ class BacklogReconfigurationTest {
     assertThat(readCharges().size()).isEqualTo(2 * chargeCount);
     assertThat(cluster.readSink("errors", DeadLetter.class).size())
         .isEqualTo(2 * (LINE_COUNT - chargeCount));
+  }
+
+  /** The backlog would take 50 s to drain. */
+  @Test
+  void repartitioningCarriesABacklogWhileTheStateCacheIsFull() {
+    deployJob(Map.of("delayMillis", "100"));
+    sendLines(index -> "k" + index % 97);
+    for (String nodeId : List.of("a", "b", "c")) {
+      StateMemory memory = cluster.getNode(nodeId).getTaskHost().getStateMemory();
+      // Stands for any job with more state than memory.
+      memory.forJob("large").addBytes(memory.getCacheBytes() - memory.getLimitBytes() / 64);
+    }
+
+    repartitionJob(1);
+
+    isSlow.set(false);
+    assertThat(readCharges()).hasSize(LINE_COUNT).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void failedFactoryLeavesNoStoreRegistered() {
+    deployJob(Map.of());
+    cluster.awaitResult(cluster.admin.changeJob(AdminCluster.JOB, ChangeJob.Action.STOP));
+    isFactoryBroken.set(true);
+
+    for (int round = 0; round < 15; round++) {
+      assertThatThrownBy(
+              () ->
+                  cluster.awaitResult(
+                      cluster.admin.changeJob(AdminCluster.JOB, ChangeJob.Action.RESUME)))
+          .hasMessageContaining("the factory fails");
+      cluster.awaitResult(cluster.admin.changeJob(AdminCluster.JOB, ChangeJob.Action.STOP));
+    }
+
+    // Each registered store lowers the reserve of all others.
+    StateMemory memory = cluster.getNode("a").getTaskHost().getStateMemory();
+    assertThat(memory.getInputReserveBytes())
+        .isEqualTo(new StateMemory(memory.getLimitBytes()).getInputReserveBytes());
   }
 
   @Test

@@ -37,6 +37,9 @@ public final class StateMemory {
   private final AtomicLong uncommittedBytes;
   private final AtomicLong largeValueBytes;
 
+  /** The input that tasks store during a reconfiguration. It is part of {@link #usedBytes}. */
+  private final AtomicLong backlogBytes;
+
   /** The size above which stores evict. */
   private final AtomicLong cacheBytes;
 
@@ -48,6 +51,7 @@ public final class StateMemory {
     usedBytes = new AtomicLong();
     uncommittedBytes = new AtomicLong();
     largeValueBytes = new AtomicLong();
+    backlogBytes = new AtomicLong();
     cacheBytes = new AtomicLong(limitBytes - limitBytes / HEADROOM_DIVISOR);
     stores = new CopyOnWriteArraySet<>();
     bytesByJob = new ConcurrentSkipListMap<>();
@@ -59,6 +63,7 @@ public final class StateMemory {
     usedBytes = shared.usedBytes;
     uncommittedBytes = shared.uncommittedBytes;
     largeValueBytes = shared.largeValueBytes;
+    backlogBytes = shared.backlogBytes;
     cacheBytes = shared.cacheBytes;
     stores = shared.stores;
     bytesByJob = shared.bytesByJob;
@@ -186,6 +191,20 @@ public final class StateMemory {
   /** Returns the sum of all {@link UncommittedChanges} of the node. */
   AtomicLong getUncommittedBytes() {
     return uncommittedBytes;
+  }
+
+  /**
+   * Returns whether a backlog may grow. It displaces cached keys, down to the least cache size, and
+   * stops in the middle of the headroom above the caches, so that it pauses no other task.
+   */
+  public boolean hasBacklogCapacity() {
+    return backlogBytes.get() < limitBytes - limitBytes / MIN_CACHE_DIVISOR
+        && usedBytes.get() < limitBytes - limitBytes / HEADROOM_DIVISOR / 2;
+  }
+
+  public void addBacklogBytes(long byteCount) {
+    backlogBytes.addAndGet(byteCount);
+    addBytes(byteCount);
   }
 
   public void addBytes(long byteCount) {
