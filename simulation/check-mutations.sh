@@ -264,7 +264,7 @@ check_mutation range_child_releases_at_once OutboundChannel \
 check_mutation range_child_imports_before_final_checkpoint StateTransfer \
   'request.purpose() == Purpose.FINAL_STATE' 'false'
 check_mutation range_closed_parent_takes_input Task \
-  'chain != null && !isClosed() &&' 'chain != null &&'
+  'chain.isPresent() && !isClosed() &&' 'chain.isPresent() &&'
 options=(--jobs EVENT_TIME --faults RANGE_CHANGES)
 check_mutation range_mark_is_not_repeated MarkTracker \
   'getVertex(channel.fromStage()).hasSentMark = false;' ''

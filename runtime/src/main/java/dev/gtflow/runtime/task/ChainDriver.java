@@ -11,27 +11,23 @@ import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.chain.DeferredRecords;
-import dev.gtflow.runtime.chain.KeyImage;
 import dev.gtflow.runtime.chain.OperatorChain;
 import dev.gtflow.runtime.chain.StateNames;
+import dev.gtflow.runtime.channel.OutboundChannel;
 import dev.gtflow.runtime.guard.JobThread;
 import dev.gtflow.runtime.monitor.TaskMonitor;
 import dev.gtflow.runtime.query.TaskQueries;
-import dev.gtflow.runtime.spec.TaskPhase;
 import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.BackgroundCheck;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.StateMeter;
 import dev.gtflow.runtime.task.InputSelector.Input;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs a task's operator chain: its inputs in turn, its timers and its deferred work. It yields the
@@ -39,7 +35,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class ChainDriver implements TaskComponent {
 
-  private static final Logger LOG = LoggerFactory.getLogger(ChainDriver.class);
   private static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** A slice ends with a wait for its last reads, so it lasts this many such waits. */
@@ -71,6 +66,7 @@ public final class ChainDriver implements TaskComponent {
   private final JobGraph graph;
   private final List<Stage> stages;
   private final EventLoop loop;
+  private final TaskMonitor monitor;
   private final ChainPorts ports;
   private final KeyedStore store;
   private final TaskQueries queries;
@@ -95,15 +91,11 @@ public final class ChainDriver implements TaskComponent {
   private Cancellable wakeUp = Cancellable.NONE;
 
   ChainDriver(
-      TaskSpec spec,
-      TaskPhase phase,
-      LoadedJob code,
-      ChainPorts ports,
-      KeyedStore store,
-      TaskLoop loop,
-      TaskQueries queries) {
+      TaskEpoch epoch, LoadedJob code, ChainPorts ports, KeyedStore store, TaskQueries queries) {
+    TaskSpec spec = epoch.spec();
     this.queries = queries;
-    this.loop = loop;
+    loop = epoch.loop();
+    monitor = epoch.monitor();
     this.ports = ports;
     graph = code.graph();
     stages = spec.plan().getChain(spec.group().id()).stages();
@@ -117,7 +109,8 @@ public final class ChainDriver implements TaskComponent {
     deferredRecords = chain.findDeferredRecords();
     flushWaiters = new FlushWaiters(chain.getCalls());
     lastOpenNanos = loop.nowNanos();
-    selector = new InputSelector(spec, phase, chain, ports, store.getNodeMemory());
+    selector =
+        new InputSelector(spec, epoch.lifecycle().getPhase(), chain, ports, store.getNodeMemory());
     interruptions =
         store.getIdleTimers().stream()
                 .anyMatch(timers -> timers.getTimeoutMillis() > InputWatermark.MAX_GRACE_MILLIS)
@@ -141,19 +134,8 @@ public final class ChainDriver implements TaskComponent {
     return new TaskQueries.Target(graph, store);
   }
 
-  KeyImage.Response replaceState(KeyImage.Request request, String jobName) {
-    KeyImage.Response response =
-        KeyImage.replaceImage(
-            store,
-            graph.getStage(request.stageName()),
-            chain.hasTimerCallback(request.stageName()),
-            request);
-    LOG.warn(
-        "an administrator replaces the state of key 0x{} in stage {} of job {}",
-        HexFormat.of().formatHex(request.key().toArray()),
-        request.stageName(),
-        jobName);
-    return response;
+  JobGraph getGraph() {
+    return graph;
   }
 
   long getProcessedRecordCount() {
@@ -165,7 +147,8 @@ public final class ChainDriver implements TaskComponent {
     return chain.getRecordCounts();
   }
 
-  void publishTo(TaskMonitor monitor) {
+  /** Lets the main loop read the statistics of the chain until {@link #close}. */
+  void publishStatistics() {
     monitor.setSources(
         chain::getRecordCounts,
         this::describeStates,
@@ -307,8 +290,8 @@ public final class ChainDriver implements TaskComponent {
     selector.finishRestore();
     if (interruptions != null) {
       interruptions.finishRestore();
-      ports.getWatermark().setInterruptions(interruptions);
     }
+    ports.getWatermark().setChain(new WatermarkView());
     if (!selector.getPhase().mayCommit()) {
       // A failure in this phase abandons the upgrade.
       chain.checkAddedProducers();
@@ -332,6 +315,36 @@ public final class ChainDriver implements TaskComponent {
     chain.getCalls().close();
     store.close();
     selector.close();
+    // These outlive the chain, and would keep the job's classes from being unloaded.
+    monitor.setSources(List::of, List::of, List::of, List::of);
+    ports.getWatermark().removeChain();
+  }
+
+  private final class WatermarkView implements InputWatermark.Chain {
+    @Override
+    public boolean hasBacklog() {
+      return selector.getBacklogBytes() > 0;
+    }
+
+    @Override
+    public boolean hasDeferredWork() {
+      return ChainDriver.this.hasDeferredWork();
+    }
+
+    @Override
+    public List<OutboundChannel> getOutboundChannels() {
+      return ports.getChannels().getOutboundChannels();
+    }
+
+    @Override
+    public long getEarliestOutputMillis(String stageName) {
+      return chain.getEarliestOutputMillis(stageName);
+    }
+
+    @Override
+    public Optional<InputInterruptions> findInterruptions() {
+      return Optional.ofNullable(interruptions);
+    }
   }
 
   /** Gives each kind of work one turn, and returns whether any made progress. */

@@ -5,12 +5,14 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.metrics.PhaseTimer;
+import dev.gtflow.runtime.checkpoint.Checkpointer;
 import dev.gtflow.runtime.checkpoint.Committer;
 import dev.gtflow.runtime.monitor.CommitTiming;
 import dev.gtflow.runtime.monitor.TaskMonitor;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -39,10 +41,12 @@ final class CommitScheduler {
   private boolean isCommitDue;
   private long commitCount;
 
-  /** Runs while the only changes are deferred ones. */
+  /** Runs while all changes are ones that {@link Committer#canDeferChanges} lets wait. */
   private @Nullable Cancellable deferralTimer;
 
-  /** From a flush, which may precede a stop, or the timer until no change is left. */
+  /**
+   * Set by a flush, since a stop may follow it, and by the timer. Cleared when no change is left.
+   */
   private boolean isDeferralDisabled;
 
   CommitScheduler(
@@ -57,6 +61,13 @@ final class CommitScheduler {
     this.loop = loop;
     this.requestTick = requestTick;
     this.onFailure = onFailure;
+  }
+
+  /** Is empty in a task that writes no checkpoints. */
+  Optional<Checkpointer> findCheckpointer() {
+    return committer instanceof Checkpointer checkpointer
+        ? Optional.of(checkpointer)
+        : Optional.empty();
   }
 
   void requestCommit() {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Finds a time before which all input sent to the job has reached this task's stages, so that idle
  * timers can tell a silent key from one whose records wait. It polls the task's senders, and they
  * theirs, but only while an idle timer is due or an {@link InputInterruptions} asks. See
- * journal/timers.md.
+ * journal/timers.md. This time is unrelated to the marks of event time.
  */
 public final class InputWatermark implements TaskComponent {
   private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -52,9 +52,27 @@ public final class InputWatermark implements TaskComponent {
     }
   }
 
-  private final Task task;
+  /** What the stages of the task have yet to process or to emit. */
+  interface Chain {
+    /** Returns whether input waits in the backlog of a reconfiguration. */
+    boolean hasBacklog();
+
+    boolean hasDeferredWork();
+
+    List<OutboundChannel> getOutboundChannels();
+
+    /** Returns the earliest timer whose callback may cause output of the stage. */
+    long getEarliestOutputMillis(String stageName);
+
+    /** Is empty unless an idle timer's timeout exceeds {@link #MAX_GRACE_MILLIS}. */
+    Optional<InputInterruptions> findInterruptions();
+  }
+
+  private final LogOwner task;
+  private final TaskLifecycle lifecycle;
   private final TaskSpec spec;
   private final HostPort host;
+  private final TaskLoop loop;
   private final ClusterClock clock;
   private List<GetWatermark> requests;
   private final List<SourceQueue> sourceQueues = new ArrayList<>();
@@ -65,16 +83,22 @@ public final class InputWatermark implements TaskComponent {
   private final Set<Integer> awaitedChannelIds = new HashSet<>();
   private @Nullable Watermark confirmed;
   private CompletableFuture<Void> poll = CompletableFuture.completedFuture(null);
-  private @Nullable InputInterruptions interruptions;
+
+  /** Is empty in a relay task, until the restore ends, and once the chain is closed. */
+  private Optional<Chain> chain = Optional.empty();
+
+  private Optional<InputInterruptions> interruptions = Optional.empty();
   private long clockOffsetMillis;
   private long interruptionNanos;
   private long nextPollNanos = Long.MIN_VALUE;
 
-  InputWatermark(Task task, TaskSpec spec, HostPort host, ClusterClock clock) {
+  InputWatermark(LogOwner task, TaskEpoch epoch) {
     this.task = task;
-    this.spec = spec;
-    this.host = host;
-    this.clock = clock;
+    lifecycle = epoch.lifecycle();
+    spec = epoch.spec();
+    host = epoch.host();
+    loop = epoch.loop();
+    clock = epoch.services().clock();
     requests = GetWatermark.listRequests(spec, spec.job());
     clockOffsetMillis = clock.getOffsetMillis();
   }
@@ -83,14 +107,20 @@ public final class InputWatermark implements TaskComponent {
     requests = GetWatermark.listRequests(spec, job);
   }
 
-  void setInterruptions(@Nullable InputInterruptions interruptions) {
-    this.interruptions = interruptions;
+  void setChain(Chain restoredChain) {
+    chain = Optional.of(restoredChain);
+    interruptions = restoredChain.findInterruptions();
+  }
+
+  void removeChain() {
+    chain = Optional.empty();
+    interruptions = Optional.empty();
   }
 
   long postponeIdleDeadline(long deadlineMillis, long timeoutMillis) {
-    return interruptions == null
+    return interruptions.isEmpty()
         ? deadlineMillis
-        : interruptions.postponeDeadline(deadlineMillis, timeoutMillis);
+        : interruptions.get().postponeDeadline(deadlineMillis, timeoutMillis);
   }
 
   SourceQueue createSourceQueue() {
@@ -169,14 +199,16 @@ public final class InputWatermark implements TaskComponent {
     poll =
         task.confirmOwnership()
             .thenCompose(ignored -> TaskLoop.awaitAll(sourceQueues, SourceQueue::checkPath))
-            .thenCompose(ignored -> task.getLoop().callMainLoop(() -> host.askSenders(senders)))
+            .thenCompose(ignored -> loop.callMainLoop(() -> host.askSenders(senders)))
             .thenAccept(answers -> finishPoll(startNanos, senders.size(), answers));
   }
 
   private void finishPoll(long startNanos, int senderCount, List<WatermarkAges> answers) {
     checkDelay(startNanos);
     checkClockStep();
-    if (answers.size() < senderCount || task.isInputDelayed()) {
+    boolean isReconfiguring =
+        !lifecycle.getPhase().isOpen() || chain.filter(Chain::hasBacklog).isPresent();
+    if (answers.size() < senderCount || isReconfiguring) {
       recordInterruption();
     }
     Watermark watermark = new Watermark(startNanos, interruptionNanos);
@@ -189,26 +221,28 @@ public final class InputWatermark implements TaskComponent {
       watermark = watermark.merge(queue.getWatermarkNanos(), queue.getLastStallEndNanos());
     }
     confirmed = watermark;
-    if (interruptions != null) {
+    if (interruptions.isPresent()) {
       long nowMillis = clock.getTimeMillis();
-      interruptions.recordPoll(
-          nowMillis - TimeUnit.NANOSECONDS.toMillis(nowNanos() - watermark.interruptionNanos()),
-          nowMillis - TimeUnit.NANOSECONDS.toMillis(nowNanos() - watermark.watermarkNanos()),
-          nowMillis);
+      interruptions
+          .get()
+          .recordPoll(
+              nowMillis - TimeUnit.NANOSECONDS.toMillis(nowNanos() - watermark.interruptionNanos()),
+              nowMillis - TimeUnit.NANOSECONDS.toMillis(nowNanos() - watermark.watermarkNanos()),
+              nowMillis);
     }
-    Optional<ChainDriver> chain = task.findComponent(ChainDriver.class);
+
     if (chain.isPresent() && !chain.get().hasDeferredWork()) {
-      for (OutboundChannel channel : task.getChannels().getOutboundChannels()) {
+      for (OutboundChannel channel : chain.get().getOutboundChannels()) {
         awaitDelivery(channel, limitByTimers(watermark, chain.get(), channel));
       }
     }
   }
 
   /** What an overdue timer has yet to emit is waiting input for the channel's receivers. */
-  private Watermark limitByTimers(Watermark watermark, ChainDriver chain, OutboundChannel channel) {
+  private Watermark limitByTimers(Watermark watermark, Chain stages, OutboundChannel channel) {
     String stageName = spec.plan().graph().channels().get(channel.getDescriptor().id()).fromStage();
     long nowMillis = clock.getTimeMillis();
-    long timerMillis = Math.max(0, chain.getOperators().getEarliestOutputMillis(stageName));
+    long timerMillis = Math.max(0, stages.getEarliestOutputMillis(stageName));
     long overdueNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(0, nowMillis - timerMillis + 1));
     return watermark.merge(nowNanos() - overdueNanos, watermark.interruptionNanos());
   }
@@ -227,10 +261,10 @@ public final class InputWatermark implements TaskComponent {
   }
 
   private long getStallThresholdNanos() {
-    return task.getCheckpointIntervalNanos() + STALL_MARGIN_NANOS;
+    return host.getTickIntervalNanos() + STALL_MARGIN_NANOS;
   }
 
   private long nowNanos() {
-    return task.getLoop().nowNanos();
+    return loop.nowNanos();
   }
 }

@@ -14,7 +14,8 @@ import java.util.Optional;
 
 /** Lets a task's channels and chain follow the splits and merges of its senders and receivers. */
 final class PeerRanges {
-  private final Task task;
+  private final TaskLoop loop;
+  private final TaskParts parts;
   private final TaskSpec spec;
   private final ChainPorts ports;
   private final HostPort host;
@@ -24,11 +25,12 @@ final class PeerRanges {
   /** By channel id. Empty while the task has no code. */
   private final Map<Integer, RecordInspector> inspectors = new HashMap<>();
 
-  PeerRanges(Task task, TaskSpec spec, ChainPorts ports, HostPort host) {
-    this.task = task;
-    this.spec = spec;
+  PeerRanges(TaskEpoch epoch, TaskParts parts, ChainPorts ports) {
+    loop = epoch.loop();
+    spec = epoch.spec();
+    host = epoch.host();
+    this.parts = parts;
     this.ports = ports;
-    this.host = host;
   }
 
   Optional<LoadedJob> findCode() {
@@ -58,14 +60,14 @@ final class PeerRanges {
     }
   }
 
-  /** Follows the restore of the channels, which have their own maps. */
+  /** Must follow the restore of the channels, since each routes by its own checkpointed map. */
   void finishRestore() {
     ports.getChannels().setLayouts(ports.getJobWithLayouts());
     for (OutboundChannel channel : ports.getChannels().getOutboundChannels()) {
       publishReceivers(channel);
       if (!spec.listParentTasks().isEmpty()) {
         String name = spec.plan().graph().getStableChannelName(channel.getDescriptor().id());
-        channel.holdOutputUntil(task.getLoop().callMainLoop(() -> host.awaitAncestors(name)));
+        channel.holdOutputUntil(loop.callMainLoop(() -> host.awaitAncestors(name)));
       }
     }
   }
@@ -89,6 +91,6 @@ final class PeerRanges {
   }
 
   private Optional<OperatorChain> findOperators() {
-    return task.findComponent(ChainDriver.class).map(ChainDriver::getOperators);
+    return parts.findChain().map(ChainDriver::getOperators);
   }
 }

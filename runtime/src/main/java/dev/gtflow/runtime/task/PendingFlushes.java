@@ -10,11 +10,13 @@ import java.util.concurrent.CompletableFuture;
 
 /** The flushes of a task, which must fail once it stops processing. */
 final class PendingFlushes {
-  private final Task task;
+  private final LogOwner task;
+  private final TaskChannels channels;
   private final TaskParts parts;
   private final List<CompletableFuture<Void>> flushes = new ArrayList<>();
 
-  PendingFlushes(Task task, TaskParts parts) {
+  PendingFlushes(LogOwner task, TaskParts parts, TaskChannels channels) {
+    this.channels = channels;
     this.task = task;
     this.parts = parts;
   }
@@ -22,14 +24,13 @@ final class PendingFlushes {
   CompletableFuture<Void> startFlush(CommitScheduler commits) {
     CompletableFuture<Void> flushed =
         parts
-            .findComponent(ChainDriver.class)
+            .findChain()
             .map(ChainDriver::awaitDeferredWork)
             .orElse(CompletableFuture.completedFuture(null))
             .thenCompose(ignored -> commits.flush())
             .thenCompose(ignored -> awaitAll(parts.getComponents(), TaskComponent::flush))
             .thenCompose(
-                ignored ->
-                    awaitAll(task.getChannels().getOutboundChannels(), OutboundChannel::flush))
+                ignored -> awaitAll(channels.getOutboundChannels(), OutboundChannel::flush))
             .thenCompose(ignored -> task.confirmOwnership());
     flushes.removeIf(CompletableFuture::isDone);
     flushes.add(flushed);

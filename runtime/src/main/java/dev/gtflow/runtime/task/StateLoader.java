@@ -2,6 +2,7 @@ package dev.gtflow.runtime.task;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.runtime.channel.ForwardingCommitter;
@@ -10,7 +11,7 @@ import dev.gtflow.runtime.checkpoint.CheckpointReplay;
 import dev.gtflow.runtime.checkpoint.Committer;
 import dev.gtflow.runtime.checkpoint.RestoreSource;
 import dev.gtflow.runtime.checkpoint.TaskLog;
-import dev.gtflow.runtime.node.NodeServices;
+import dev.gtflow.runtime.query.TaskQueries;
 import dev.gtflow.runtime.restore.StateImport;
 import dev.gtflow.runtime.restore.TaskRestorer;
 import dev.gtflow.runtime.run.RunContext;
@@ -28,11 +29,13 @@ import org.slf4j.LoggerFactory;
 final class StateLoader {
   private static final Logger LOG = LoggerFactory.getLogger(StateLoader.class);
 
-  private final Task task;
+  private final TaskEpoch epoch;
+  private final TaskChannels channels;
+  private final PeerRanges peers;
   private final TaskSpec spec;
   private final TaskLoop loop;
   private final HostPort host;
-  private final NodeServices services;
+
   private final TaskParts parts;
   private final StateMemory stateMemory;
   private final TaskRestorer restorer;
@@ -43,20 +46,20 @@ final class StateLoader {
   private long finalNanos = Long.MAX_VALUE;
 
   StateLoader(
-      Task task,
-      TaskSpec spec,
-      NodeServices services,
-      HostPort host,
+      TaskEpoch epoch,
       TaskParts parts,
+      TaskChannels channels,
+      PeerRanges peers,
       StateMemory stateMemory) {
-    this.task = task;
-    this.spec = spec;
-    this.services = services;
-    this.host = host;
+    this.epoch = epoch;
     this.parts = parts;
+    this.channels = channels;
+    this.peers = peers;
     this.stateMemory = stateMemory;
-    loop = task.getLoop();
-    restorer = new TaskRestorer(spec, parts.getParticipants(), services.metrics());
+    spec = epoch.spec();
+    host = epoch.host();
+    loop = epoch.loop();
+    restorer = new TaskRestorer(spec, parts.getParticipants(), epoch.services().metrics());
   }
 
   Optional<TaskLog> findCheckpointLog() {
@@ -67,9 +70,21 @@ final class StateLoader {
     return loop.callMainLoop(() -> host.openLog(id).thenApply(log -> new LogBridge(log, loop)));
   }
 
-  KeyedStore createStore() {
+  /** Runs the factories of the operators, which declare the states that the restore then fills. */
+  ChainDriver createChain(LoadedJob code, ChainPorts ports, TaskQueries queries) {
+    KeyedStore store = createStore();
+    try {
+      return new ChainDriver(epoch, code, ports, store, queries);
+    } catch (RuntimeException | Error e) {
+      // The node's state memory refers to every open store, and so to the job's classes.
+      store.close();
+      throw e;
+    }
+  }
+
+  private KeyedStore createStore() {
     RunContext context =
-        new RunPort(services, host, loop, task.getMonitor()).createContext(spec, stateMemory);
+        new RunPort(epoch.services(), host, loop, epoch.monitor()).createContext(spec, stateMemory);
     return new KeyedStore(stateMemory, context, spec.getHashRange(), context.random().nextLong());
   }
 
@@ -102,17 +117,16 @@ final class StateLoader {
   }
 
   private Committer createForwardingCommitter() {
-    if (parts.findComponent(ChainDriver.class).isPresent()) {
+    if (parts.findChain().isPresent()) {
       // As a child, it has no state to import.
-      List.of(Milestone.PREPARED, Milestone.STARTED).forEach(task::reportMilestone);
+      List.of(Milestone.PREPARED, Milestone.STARTED).forEach(epoch::reportMilestone);
     }
-    return new ForwardingCommitter(
-        task.getChannels().getInboundChannels(), task.getChannels().getOutboundChannels());
+    return new ForwardingCommitter(channels.getInboundChannels(), channels.getOutboundChannels());
   }
 
   private CompletableFuture<Committer> loadState(TaskLog log) {
     checkpointLog = Optional.of(log);
-    Optional<ChainDriver> chain = parts.findComponent(ChainDriver.class);
+    Optional<ChainDriver> chain = parts.findChain();
     chain.ifPresent(driver -> driver.getStore().getLog().permitWrites());
     if (spec.isImporting() && chain.isPresent()) {
       return createImport(
@@ -129,7 +143,7 @@ final class StateLoader {
         .thenCompose(hasSnapshot -> hasSnapshot ? replayLog(log) : importParents(log, chain))
         .thenApply(
             committer -> {
-              task.reportMilestone(Milestone.STARTED);
+              epoch.reportMilestone(Milestone.STARTED);
               return committer;
             });
   }
@@ -149,10 +163,10 @@ final class StateLoader {
     return loop.callMainLoop(host::prefetchParents)
         .thenCompose(
             prefetched -> {
-              task.reportMilestone(Milestone.PREPARED);
+              epoch.reportMilestone(Milestone.PREPARED);
               return createImport(driver, finalLogs).importParents(parts.listParentSections());
             })
-        .thenCompose(imported -> task.finishRestore())
+        .thenCompose(imported -> finishComponents())
         .thenCompose(
             restored -> {
               driver.adoptImportedEntries();
@@ -187,7 +201,13 @@ final class StateLoader {
   }
 
   private CompletableFuture<Committer> finishRestore(Committer committer) {
-    return task.finishRestore().thenApply(restored -> committer);
+    return finishComponents().thenApply(restored -> committer);
+  }
+
+  private CompletableFuture<Void> finishComponents() {
+    channels.finishRestore();
+    peers.finishRestore();
+    return TaskLoop.awaitAll(parts.getComponents(), TaskComponent::finishRestore);
   }
 
   private StateImport createImport(

@@ -1,9 +1,6 @@
 package dev.gtflow.runtime.task;
 
-import static dev.gtflow.runtime.task.TaskLoop.awaitAll;
-
 import dev.gtflow.api.internal.plan.LoadedJob;
-import dev.gtflow.protocol.admin.Activity;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.TaskAssignment;
@@ -17,14 +14,10 @@ import dev.gtflow.protocol.net.Route;
 import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.chain.KeyImage;
-import dev.gtflow.runtime.chain.StageFailure;
 import dev.gtflow.runtime.channel.ChannelContext;
-import dev.gtflow.runtime.channel.InputBacklog;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
-import dev.gtflow.runtime.checkpoint.Checkpointer;
 import dev.gtflow.runtime.checkpoint.Committer;
-import dev.gtflow.runtime.checkpoint.SectionNames;
 import dev.gtflow.runtime.checkpoint.TaskLog;
 import dev.gtflow.runtime.monitor.TaskMonitor;
 import dev.gtflow.runtime.monitor.TaskState;
@@ -34,8 +27,6 @@ import dev.gtflow.runtime.query.TaskQueries;
 import dev.gtflow.runtime.spec.TaskPhase;
 import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.memory.StateMemory;
-import dev.gtflow.runtime.state.KeyedStore;
-import dev.gtflow.runtime.state.memory.StateMemory;
 import dev.gtflow.storage.Log;
 import java.util.List;
 import java.util.Optional;
@@ -43,13 +34,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One epoch of a task, on its own loop. It restores from the checkpoint log, then alternates
  * between processing input and committing, until it is stopped or suspended.
+ *
+ * <p>It wires the other classes of this package, none of which refers to it, and is what the host,
+ * the channels and the plugins see. {@link #makeProgress} is its only source of work.
  */
 public final class Task implements TaskContext, ChannelContext {
   private static final Logger LOG = LoggerFactory.getLogger(Task.class);
@@ -58,24 +51,23 @@ public final class Task implements TaskContext, ChannelContext {
   private final NodeServices services;
 
   private final HostPort host;
-  private final TaskLifecycle lifecycle = new TaskLifecycle();
+  private final TaskLifecycle lifecycle;
   private final TaskLoop loop;
-  private final TaskFailureHandler failures;
   private final TaskMonitor monitor;
+  private final TaskEpoch epoch;
+  private final TaskParts parts = new TaskParts();
+  private final TaskFailureHandler failures;
+  private final TaskQueries queries;
   private final ChainPorts ports;
   private final TaskChannels channels;
   private final TaskClosure closure;
   private final PeerRanges peers;
   private final StateLoader loader;
-  private final TaskQueries queries;
-  private final TaskParts parts = new TaskParts();
-  private final PendingFlushes flushes = new PendingFlushes(this, parts);
+  private final PendingFlushes flushes;
+  private final StatusPublisher status;
 
-  private @Nullable ChainDriver chain;
-  private @Nullable CommitScheduler commits;
-  private @Nullable Checkpointer checkpointer;
-  private @Nullable TaskDrain drain;
-  private TaskPhase phase;
+  /** Is present from the drain of all senders until the phase changes, or a sender restarts. */
+  private Optional<TaskDrain> drain = Optional.empty();
 
   private volatile int featureLevel = FormatLevel.BASE;
 
@@ -88,23 +80,21 @@ public final class Task implements TaskContext, ChannelContext {
       StateMemory stateMemory) {
     this.spec = spec;
     this.services = services;
-
     this.host = host;
-    this.phase = phase;
+    lifecycle = new TaskLifecycle(spec, phase);
     EventLoop thread = services.environment().createLoop(spec.getLoopName());
     loop = new TaskLoop(thread, services.getMainLoop(), this::makeProgress);
-    failures = new TaskFailureHandler(spec.id(), lifecycle, loop, host, this::reportSuspension);
-
-    queries = new TaskQueries(spec, loop, () -> getOpenChain().getQueryTarget());
     monitor = new TaskMonitor(spec, loop.nowNanos());
-    ports =
-        new ChainPorts(
-            spec, services, this, new InputWatermark(this, spec, host, services.clock()));
+    epoch = new TaskEpoch(spec, services, host, loop, monitor, lifecycle);
+    failures = new TaskFailureHandler(epoch, this::reportSuspension);
+    queries = new TaskQueries(spec, loop, () -> getOpenChain().getQueryTarget());
+    ports = new ChainPorts(spec, services, this, new InputWatermark(this, epoch));
     channels = ports.getChannels();
-    closure = new TaskClosure(this, spec, parts);
-    peers = new PeerRanges(this, spec, ports, host);
-    loader =
-        new StateLoader(this, spec, services, host, parts, stateMemory.forJob(spec.job().name()));
+    closure = new TaskClosure(epoch, parts, ports);
+    peers = new PeerRanges(epoch, parts, ports);
+    loader = new StateLoader(epoch, parts, channels, peers, stateMemory.forJob(spec.job().name()));
+    flushes = new PendingFlushes(this, parts, channels);
+    status = new StatusPublisher(epoch, parts, ports);
   }
 
   /** Starts the restore. The log is recovered while {@code code}, if the task runs any, loads. */
@@ -160,14 +150,12 @@ public final class Task implements TaskContext, ChannelContext {
 
   public void setPhase(TaskPhase newPhase) {
     loop.checkCurrentThread();
-    if (!phase.isOpen()) {
+    if (!lifecycle.getPhase().isOpen()) {
       ports.getWatermark().recordInterruption();
     }
-    phase = newPhase;
-    drain = null;
-    if (chain != null) {
-      chain.getInputs().setPhase(newPhase);
-    }
+    lifecycle.setPhase(newPhase);
+    drain = Optional.empty();
+    parts.findChain().ifPresent(chain -> chain.getInputs().setPhase(newPhase));
   }
 
   /** Follows the splits and merges of this task's group, and of its senders and receivers. */
@@ -180,67 +168,28 @@ public final class Task implements TaskContext, ChannelContext {
     }
   }
 
-  /** Returns whether the task processes input, or is closed and can deliver its output. */
-  boolean isActive() {
-    return lifecycle.getState() == TaskLifecycle.State.RESTORED && !spec.isReadOnly();
-  }
-
-  void reportMilestone(Milestone milestone) {
-    executeOnMainLoop(() -> host.reportMilestone(milestone));
-  }
-
-  Optional<Checkpointer> findCheckpointer() {
-    return Optional.ofNullable(checkpointer);
-  }
-
-  /** Frees the keyed state and the waiting input after the final checkpoint. */
-  void releaseInput() {
-    ports.closeInputs();
-    if (chain != null) {
-      parts.closeComponent(chain);
-      executeOnMainLoop(host::removeChainGauges);
-      forgetChain();
-    }
-  }
-
-  /** Returns whether a reconfiguration keeps input from the stages. */
-  boolean isInputDelayed() {
-    return !phase.isOpen() || (chain != null && chain.getInputs().getBacklogBytes() > 0);
-  }
-
-  /** Returns empty unless the restore has succeeded. */
-  Optional<CommitScheduler> findCommits() {
-    return Optional.ofNullable(commits);
-  }
-
-  /** Counts the part of the backlog that the next tasks cannot take over. */
-  long countUncarriedRecords() {
-    return parts.getParticipants().get(InputBacklog.SECTION_NAME) instanceof InputBacklog backlog
-        ? backlog.countRecords(phase.carriedChannelNames())
-        : 0;
-  }
-
   public CompletableFuture<DrainTask.Response> drain(DrainTask request) {
     loop.checkCurrentThread();
-    if (request.jobVersion() != phase.jobVersion() || request.epoch() != spec.epoch()) {
+    if (request.jobVersion() != lifecycle.getPhase().jobVersion()
+        || request.epoch() != spec.epoch()) {
       throw TaskErrors.createUnavailableError(spec.id(), "has another epoch or job version");
     }
     if (!request.areSendersDrained()) {
-      drain = drain != null && drain.getRound() >= request.round() ? drain : null;
+      drain = drain.filter(present -> present.getRound() >= request.round());
       return CompletableFuture.completedFuture(DrainTask.Response.UNKNOWN);
     }
-    if (drain == null) {
-      drain = new TaskDrain(this, spec.isCheckpointed());
+    if (drain.isEmpty()) {
+      drain = Optional.of(new TaskDrain(this, epoch, parts, channels));
     }
-    return drain.awaitResponse(request.round());
+    return drain.get().awaitResponse(request.round());
   }
 
   /** Completes when the output of all input processed so far is committed and acknowledged. */
   public CompletableFuture<Void> flush() {
     loop.checkCurrentThread();
-    return commits == null || !isProcessing()
-        ? CompletableFuture.failedFuture(createNotProcessingError())
-        : flushes.startFlush(commits);
+    return isProcessing()
+        ? flushes.startFlush(lifecycle.findCommits().orElseThrow())
+        : CompletableFuture.failedFuture(createNotProcessingError());
   }
 
   @Override
@@ -388,16 +337,14 @@ public final class Task implements TaskContext, ChannelContext {
   @Override
   public void requestCheckpoint() {
     loop.checkCurrentThread();
-    if (commits != null) {
-      commits.requestCommit();
-    }
+    lifecycle.findCommits().ifPresent(CommitScheduler::requestCommit);
   }
 
   @Override
   public void tryCommitSection(String sectionName, Supplier<CheckpointSection> section) {
     loop.checkCurrentThread();
-    if (checkpointer != null && phase.mayCommit() && closure.mayWriteSection(sectionName)) {
-      checkpointer.tryCommitSection(sectionName, section);
+    if (lifecycle.getPhase().mayCommit() && closure.mayWriteSection(sectionName)) {
+      lifecycle.findCheckpointer().ifPresent(log -> log.tryCommitSection(sectionName, section));
     }
   }
 
@@ -417,57 +364,24 @@ public final class Task implements TaskContext, ChannelContext {
   private RequestException createNotProcessingError() {
     return isClosed()
         ? TaskErrors.createUnavailableError(spec.id(), "was split or merged")
-        : lifecycle.createNotProcessingError(spec.id());
+        : lifecycle.createNotProcessingError();
   }
 
   private TaskState getState() {
     return switch (lifecycle.getState()) {
       case RESTORING, MOVING -> TaskState.RESTORING;
       case RESTORED ->
-          isClosed() || (chain == null && spec.isReadOnly())
+          isClosed() || (parts.findChain().isEmpty() && spec.isReadOnly())
               ? TaskState.READ_ONLY
               : TaskState.RUNNING;
       case SUSPENDED -> TaskState.SUSPENDED;
     };
   }
 
-  private void createChain(CompletableFuture<LoadedJob> code, CompletableFuture<Void> created) {
-    runUserCode(
-        () -> {
-          // Libraries in the job's jar find their services and resources through this loader.
-          Thread.currentThread().setContextClassLoader(code.join().classLoader());
-          peers.setCode(code.join());
-          if (spec.isClosed()) {
-            // It needs only the key selectors, to reroute its output.
-            return;
-          }
-          ChainDriver driver = createDriver(code.join());
-          addComponent(driver);
-
-          addParticipant(SectionNames.KEYED_STATE, driver.getStore().getLog());
-          addParticipant(InputBacklog.SECTION_NAME, driver.getInputs().getBacklog());
-          chain = driver;
-          driver.publishTo(monitor);
-          executeOnMainLoop(() -> host.addChainGauges(driver.getStore(), driver::getRecordCounts));
-        });
-    created.complete(null);
-  }
-
-  private ChainDriver createDriver(LoadedJob code) {
-    KeyedStore store = loader.createStore();
-    try {
-      return new ChainDriver(spec, phase, code, ports, store, loop, queries);
-    } catch (RuntimeException | Error e) {
-      // The node's state memory refers to every open store, and so to the job's classes.
-      store.close();
-      throw e;
-    }
-  }
-
   /** Completes when a durable checkpoint covers the state that it returns. */
   public CompletableFuture<KeyImage.Response> replaceState(KeyImage.Request request) {
-    var response = failures.guardReplacement(getOpenChain(), request, spec.job().name());
-    CompletableFuture<Void> committed = findCommits().orElseThrow().flush();
+    var response = new KeyEditor(spec, failures).replaceState(getOpenChain(), request);
+    CompletableFuture<Void> committed = lifecycle.findCommits().orElseThrow().flush();
     return committed.thenCombine(confirmOwnership(), (unused, confirmed) -> response);
   }
 
@@ -476,29 +390,44 @@ public final class Task implements TaskContext, ChannelContext {
     return queries;
   }
 
+  /** Throws the error for a client unless the stages run and no reconfiguration pauses them. */
   private ChainDriver getOpenChain() {
-    if (chain == null || !isProcessing()) {
-      throw createNotProcessingError();
-    } else if (!phase.isOpen()) {
+    ChainDriver chain =
+        parts
+            .findChain()
+            .filter(unused -> isProcessing())
+            .orElseThrow(this::createNotProcessingError);
+    if (!lifecycle.getPhase().isOpen()) {
       throw TaskErrors.createUnavailableError(spec.id(), "is being reconfigured");
     }
     return chain;
   }
 
-  CompletableFuture<Void> finishRestore() {
-    channels.finishRestore();
-    peers.finishRestore();
-    return awaitAll(parts.getComponents(), TaskComponent::finishRestore);
+  /** The restore continues after a failure, so that the task still serves its committed output. */
+  private void createChain(CompletableFuture<LoadedJob> code, CompletableFuture<Void> created) {
+    failures.runUserCode(() -> startCode(code.join()));
+    created.complete(null);
+  }
+
+  private void startCode(LoadedJob code) {
+    // Libraries in the job's jar find their services and resources through this loader.
+    Thread.currentThread().setContextClassLoader(code.classLoader());
+    peers.setCode(code);
+    // A closed task needs only the key selectors, to reroute its output.
+    if (!spec.isClosed()) {
+      ChainDriver chain = loader.createChain(code, ports, queries);
+      parts.addChain(chain);
+      chain.publishStatistics();
+      executeOnMainLoop(() -> host.addChainGauges(chain.getStore(), chain::getRecordCounts));
+    }
   }
 
   private void startCommitting(Committer committer) {
     ports.getWatermark().recordInterruption();
     Runnable requestTick = () -> executeOnMainLoop(host::scheduleTick);
-    commits =
+    lifecycle.finishRestore(
         new CommitScheduler(
-            committer, loop, services.metrics(), requestTick, services.environment()::halt);
-    checkpointer = committer instanceof Checkpointer logWriter ? logWriter : null;
-    lifecycle.finishRestore();
+            committer, loop, services.metrics(), requestTick, services.environment()::halt));
     closure.finishRestore(ports.getJobWithLayouts().getGroup(spec.id().groupId()).getLayout());
     monitor.publishState(getState());
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(loop.nowNanos() - monitor.getStartNanos());
@@ -508,98 +437,45 @@ public final class Task implements TaskContext, ChannelContext {
   /** Runs after every action on the task's loop. */
   private void makeProgress() {
     if (queries.hasWork()) {
-      runUserCode(queries::answerQueries);
+      failures.runUserCode(queries::answerQueries);
     }
-    if (commits != null) {
-      closure.makeProgress(commits);
+    lifecycle.findCommits().ifPresent(closure::makeProgress);
+    if (lifecycle.mayCommit()) {
+      CommitScheduler commits = lifecycle.findCommits().orElseThrow();
+      failures.runUserCode(() -> processAndCommit(commits));
+      status.recordWork(commits);
     }
-    if (commits != null && mayCommit()) {
-      CommitScheduler scheduler = commits;
-      runUserCode(() -> processAndCommit(scheduler));
-      ports.publishStageTotals();
-      monitor
-          .getMeter()
-          .recordWork(chain == null ? 0 : chain.getStore().getPinnedBytes(), scheduler.getTiming());
-    }
-    long nowNanos = loop.nowNanos();
-    monitor.getTime().setActivity(findActivity(), nowNanos);
-    monitor.publish(
-        new TaskMonitor.Progress(
-            getState(),
-            lifecycle.getFailureCause().or(() -> parts.findStallCause(channels)),
-            chain == null ? 0 : chain.getProcessedRecordCount(),
-            ports.getQueuedBytes() + (chain == null ? 0 : chain.getInputs().getBacklogBytes()),
-            channels.getRetainedBytes(),
-            commits == null || !spec.isCheckpointed() ? 0 : commits.getCommitCount(),
-            commits == null ? TaskMonitor.NO_CHANGE : commits.getOldestChangeNanos(),
-            ports.updateQueueWait(nowNanos)));
+    status.publishStatus(getState());
   }
 
-  private Activity findActivity() {
-    if (commits == null || !isProcessing()) {
-      return getState() == TaskState.RESTORING ? Activity.STATE : Activity.IDLE;
-    }
-    Activity activity = chain == null ? Activity.IDLE : chain.findActivity();
-    // Senders and producers wait for acknowledgments, so a slow commit also empties the queues.
-    return activity == Activity.IDLE && commits.isCommitInFlight() ? Activity.COMMIT : activity;
-  }
-
-  private void processAndCommit(CommitScheduler scheduler) {
-    if (scheduler.getOldestChangeNanos() != TaskMonitor.NO_CHANGE) {
-      ports.getWatermark().checkDelay(scheduler.getOldestChangeNanos());
+  private void processAndCommit(CommitScheduler commits) {
+    if (commits.getOldestChangeNanos() != TaskMonitor.NO_CHANGE) {
+      ports.getWatermark().checkDelay(commits.getOldestChangeNanos());
     }
     peers.rerouteOutput();
-    if (chain != null && !isClosed() && (drain == null || drain.isProcessing())) {
-      chain.processInput();
+    Optional<ChainDriver> chain = parts.findChain();
+    if (chain.isPresent() && !isClosed() && drain.map(TaskDrain::isProcessing).orElse(true)) {
+      chain.get().processInput();
     }
-    if (drain != null) {
-      drain.makeProgress(scheduler);
-    }
-    if (checkpointer == null
+    drain.ifPresent(present -> present.makeProgress(commits));
+    // A task without checkpoints has no tick to wait for, and a full buffer must not wait for one.
+    if (!spec.isCheckpointed()
         || channels.isCheckpointNeeded()
-        || (chain != null && chain.getStore().isCheckpointNeeded())) {
-      scheduler.requestCommit();
+        || (chain.isPresent() && chain.get().getStore().isCheckpointNeeded())) {
+      commits.requestCommit();
     }
-    if (mayCommit()) {
-      scheduler.commitIfDue();
+    // A channel or a plugin may have suspended the task meanwhile.
+    if (lifecycle.mayCommit()) {
+      commits.commitIfDue();
     }
-  }
-
-  private boolean mayCommit() {
-    return phase.mayCommit()
-        && (isActive() || (lifecycle.getState() == TaskLifecycle.State.RESTORED && isRetired()));
-  }
-
-  /** After a failure the state in memory is undefined, so it is never committed. */
-  private void runUserCode(Runnable action) {
-    monitor.enterUserCode(loop.nowNanos(), loop::isClosed);
-    try {
-      action.run();
-    } catch (OutOfMemoryError e) {
-      // Any loop of this process may have been affected.
-      throw e;
-    } catch (StageFailure e) {
-      failures.handleFailure("job code failed", e);
-    } catch (Throwable e) {
-      failures.handleFailure("the task failed outside its stages", e);
-    }
-    monitor.leaveUserCode();
   }
 
   /** The host refers to a stopped task until its assignment changes. */
   private void releaseMemory() {
     closeComponents();
     parts.getParticipants().clear();
-    forgetChain();
     peers.releaseCode();
-    commits = null;
-    checkpointer = null;
-  }
-
-  private void forgetChain() {
-    chain = null;
-    monitor.setSources(List::of, List::of, List::of, List::of);
-    ports.getWatermark().setInterruptions(null);
+    lifecycle.releaseCommits();
   }
 
   private void closeComponents() {

@@ -38,19 +38,23 @@ final class TaskClosure {
   /** A flush only shortens the pause, so a change does not wait longer for it. */
   private static final long MAX_TRIM_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private final Task task;
+  private final TaskEpoch epoch;
+  private final TaskLifecycle lifecycle;
+  private final ChainPorts ports;
   private final TaskSpec spec;
   private final TaskParts parts;
   private State state;
 
-  /** Identifies the last change for which the log was trimmed, by a child. */
+  /** The partition of the first child of the last change for which the log was trimmed, or -1. */
   private int preparedChild = -1;
 
-  TaskClosure(Task task, TaskSpec spec, TaskParts parts) {
+  TaskClosure(TaskEpoch epoch, TaskParts parts, ChainPorts ports) {
+    this.epoch = epoch;
     this.parts = parts;
+    this.ports = ports;
+    spec = epoch.spec();
+    lifecycle = epoch.lifecycle();
     state = spec.isClosed() ? State.RESTORING : State.OPEN;
-    this.task = task;
-    this.spec = spec;
   }
 
   /** Returns whether a checkpoint may still change this section. */
@@ -72,7 +76,7 @@ final class TaskClosure {
             change -> {
               if (change.phase() != RangeChange.Phase.PREPARING) {
                 beginClosing();
-              } else if (task.findCommits().isPresent()
+              } else if (lifecycle.findCommits().isPresent()
                   && change.children().get(0).partition() != preparedChild) {
                 preparedChild = change.children().get(0).partition();
                 trimLog();
@@ -82,11 +86,12 @@ final class TaskClosure {
 
   /** Children apply the whole tail while their keys pause, so the running parent flushes it. */
   private void trimLog() {
-    Runnable report = () -> task.reportMilestone(Milestone.TRIMMED);
-    Optional<Checkpointer> checkpointer = task.findCheckpointer().filter(unused -> task.isActive());
+    Runnable report = () -> epoch.reportMilestone(Milestone.TRIMMED);
+    Optional<Checkpointer> checkpointer =
+        lifecycle.findCheckpointer().filter(unused -> lifecycle.isActive());
     checkpointer.ifPresentOrElse(present -> present.requestSnapshot().thenRun(report), report);
-    task.requestCheckpoint();
-    task.getLoop().schedule(MAX_TRIM_NANOS, report);
+    lifecycle.findCommits().ifPresent(CommitScheduler::requestCommit);
+    epoch.loop().schedule(MAX_TRIM_NANOS, report);
   }
 
   /** Commits the processed input if it can. Otherwise the last checkpoint is the final one. */
@@ -94,10 +99,10 @@ final class TaskClosure {
     if (state != State.OPEN) {
       return;
     }
-    Optional<CommitScheduler> commits = task.findCommits();
+    Optional<CommitScheduler> commits = lifecycle.findCommits();
     if (commits.isEmpty()) {
       state = State.RESTORING;
-    } else if (task.isActive()) {
+    } else if (lifecycle.isActive()) {
       state = State.FLUSHING;
       Futures.reportFailure(commits.get().flush().thenRun(this::freezeState));
     } else {
@@ -120,22 +125,31 @@ final class TaskClosure {
     }
     state = State.FINAL;
     parts.getComponents().forEach(TaskComponent::onFinalCheckpoint);
-    task.releaseInput();
-    List.of(Milestone.TRIMMED, Milestone.FINAL).forEach(task::reportMilestone);
+    releaseInput();
+    List.of(Milestone.TRIMMED, Milestone.FINAL).forEach(epoch::reportMilestone);
     // A stopped task has no channels, although its log may hold output.
     if (spec.findActiveChain().isPresent() || spec.isRetired()) {
       Futures.reportFailure(
           TaskLoop.awaitAll(
-                  task.getChannels().getOutboundChannels(),
+                  ports.getChannels().getOutboundChannels(),
                   channel -> deliverOutput(channel, commits))
-              .thenRun(() -> task.reportMilestone(Milestone.FINISHED)));
+              .thenRun(() -> epoch.reportMilestone(Milestone.FINISHED)));
+    }
+  }
+
+  /** Frees the keyed state and the waiting input, which belong to the children from now on. */
+  private void releaseInput() {
+    ports.closeInputs();
+    if (parts.findChain().isPresent()) {
+      parts.closeChain();
+      epoch.loop().executeOnMainLoop(epoch.host()::removeChainGauges);
     }
   }
 
   private void freezeState() {
     state = State.FROZEN;
     parts.getParticipants().keySet().removeIf(name -> !mayWriteSection(name));
-    task.findCheckpointer().ifPresent(Checkpointer::disableSnapshots);
+    lifecycle.findCheckpointer().ifPresent(Checkpointer::disableSnapshots);
   }
 
   private CompletableFuture<Void> deliverOutput(OutboundChannel channel, CommitScheduler commits) {
@@ -151,6 +165,6 @@ final class TaskClosure {
               channel.checkpointAcknowledgments();
               return commits.flush();
             })
-        .thenRun(() -> task.reportMilestone(Milestone.createDelivered(name)));
+        .thenRun(() -> epoch.reportMilestone(Milestone.createDelivered(name)));
   }
 }

@@ -1,9 +1,9 @@
 package dev.gtflow.runtime.task;
 
 import dev.gtflow.protocol.net.Futures;
+import dev.gtflow.runtime.channel.InputBacklog;
 import dev.gtflow.runtime.channel.OutboundChannel;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** One task's part of the drain of one job version, on the task's loop. See {@link DrainTask}. */
@@ -15,19 +15,22 @@ final class TaskDrain {
     DRAINED
   }
 
-  private final Task task;
+  private final LogOwner task;
+  private final TaskLifecycle lifecycle;
+  private final TaskParts parts;
   private final boolean isCheckpointed;
   private final List<OutboundChannel> channels;
-  private final Optional<InputSelector> inputs;
+
   private CompletableFuture<Void> waiter = CompletableFuture.completedFuture(null);
   private Step step = Step.PROCESSING_BACKLOG;
   private long round;
 
-  TaskDrain(Task task, boolean isCheckpointed) {
-    this.isCheckpointed = isCheckpointed;
+  TaskDrain(LogOwner task, TaskEpoch epoch, TaskParts parts, TaskChannels taskChannels) {
     this.task = task;
-    channels = task.getChannels().getOutboundChannels();
-    inputs = task.findComponent(ChainDriver.class).map(ChainDriver::getInputs);
+    this.parts = parts;
+    lifecycle = epoch.lifecycle();
+    isCheckpointed = epoch.spec().isCheckpointed();
+    channels = taskChannels.getOutboundChannels();
   }
 
   long getRound() {
@@ -41,7 +44,7 @@ final class TaskDrain {
   /** Called after every action of a task that may commit. */
   void makeProgress(CommitScheduler commits) {
     if (step != Step.PROCESSING_BACKLOG
-        || inputs.filter(InputSelector::hasUncarriedBacklog).isPresent()
+        || parts.findChain().filter(chain -> chain.getInputs().hasUncarriedBacklog()).isPresent()
         || countPendingUpdates() > 0) {
       return;
     }
@@ -49,12 +52,7 @@ final class TaskDrain {
     Futures.reportFailure(
         commits
             .flush()
-            .thenCompose(
-                committed ->
-                    CompletableFuture.allOf(
-                        channels.stream()
-                            .map(OutboundChannel::flush)
-                            .toArray(CompletableFuture<?>[]::new)))
+            .thenCompose(committed -> TaskLoop.awaitAll(channels, OutboundChannel::flush))
             .thenCompose(
                 acknowledged -> {
                   if (isCheckpointed) {
@@ -71,7 +69,7 @@ final class TaskDrain {
 
   CompletableFuture<DrainTask.Response> awaitResponse(long requestRound) {
     round = Math.max(round, requestRound);
-    if (waiter.isDone() && step != Step.DRAINED && task.isActive()) {
+    if (waiter.isDone() && step != Step.DRAINED && lifecycle.isActive()) {
       CompletableFuture<Void> started = new CompletableFuture<>();
       task.getLoop().schedule(DrainTask.MAX_WAIT_NANOS, () -> started.complete(null));
       waiter = started;
@@ -79,10 +77,17 @@ final class TaskDrain {
     return waiter.thenApply(unused -> createResponse());
   }
 
-  /** They count as waiting records, so that a long pass over the keys shows progress. */
+  /** Counts the part of the backlog that the next tasks cannot take over. */
+  private long countUncarriedRecords() {
+    return parts.getParticipants().get(InputBacklog.SECTION_NAME) instanceof InputBacklog backlog
+        ? backlog.countRecords(lifecycle.getPhase().carriedChannelNames())
+        : 0;
+  }
+
+  /** Keys to update and pending calls count as waiting records, so that they show progress. */
   private long countPendingUpdates() {
-    return isProcessing() && task.isProcessing() && task.findCommits().isPresent()
-        ? task.findComponent(ChainDriver.class).map(ChainDriver::countPendingUpdates).orElse(0L)
+    return isProcessing() && task.isProcessing()
+        ? parts.findChain().map(ChainDriver::countPendingUpdates).orElse(0L)
         : 0;
   }
 
@@ -93,13 +98,13 @@ final class TaskDrain {
   private DrainTask.Response createResponse() {
     long waitingCount =
         channels.stream().mapToLong(OutboundChannel::countReleasedRecords).sum()
-            + task.countUncarriedRecords()
+            + countUncarriedRecords()
             + countPendingUpdates();
-    Optional<CommitScheduler> commits = task.findCommits();
-    if (task.isActive()
-        || (isCheckpointed && commits.filter(CommitScheduler::isCommitInFlight).isPresent())) {
+
+    if (lifecycle.isActive() || (isCheckpointed && lifecycle.isCommitInFlight())) {
       return new DrainTask.Response(step == Step.DRAINED, false, waitingCount);
     }
-    return new DrainTask.Response(commits.isPresent() && waitingCount == 0, true, waitingCount);
+    return new DrainTask.Response(
+        lifecycle.findCommits().isPresent() && waitingCount == 0, true, waitingCount);
   }
 }

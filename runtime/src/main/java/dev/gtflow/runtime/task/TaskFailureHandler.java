@@ -2,11 +2,10 @@ package dev.gtflow.runtime.task;
 
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.runtime.chain.KeyImage;
 import dev.gtflow.runtime.chain.StageFailure;
 import dev.gtflow.runtime.guard.JobLimitError;
 import dev.gtflow.runtime.guard.LeakDetector;
-import dev.gtflow.runtime.node.TaskErrors;
+import dev.gtflow.runtime.monitor.TaskMonitor;
 import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -20,18 +19,15 @@ final class TaskFailureHandler {
   private final TaskLifecycle lifecycle;
   private final TaskLoop loop;
   private final HostPort host;
+  private final TaskMonitor monitor;
   private final Consumer<String> onSuspended;
 
-  TaskFailureHandler(
-      TaskId task,
-      TaskLifecycle lifecycle,
-      TaskLoop loop,
-      HostPort host,
-      Consumer<String> onSuspended) {
-    this.task = task;
-    this.lifecycle = lifecycle;
-    this.loop = loop;
-    this.host = host;
+  TaskFailureHandler(TaskEpoch epoch, Consumer<String> onSuspended) {
+    task = epoch.spec().id();
+    lifecycle = epoch.lifecycle();
+    loop = epoch.loop();
+    host = epoch.host();
+    monitor = epoch.monitor();
     this.onSuspended = onSuspended;
   }
 
@@ -65,14 +61,20 @@ final class TaskFailureHandler {
     }
   }
 
-  /** After an Error, the store may hold a partly loaded or edited key, so the task must fail. */
-  KeyImage.Response guardReplacement(ChainDriver chain, KeyImage.Request request, String jobName) {
+  /** Runs job code, or work on its state. After a failure that state is never committed. */
+  void runUserCode(Runnable action) {
+    monitor.enterUserCode(loop.nowNanos(), loop::isClosed);
     try {
-      return chain.replaceState(request, jobName);
-    } catch (Error e) {
-      handleFailure("the access to a key's state failed", e);
-      throw TaskErrors.createUnavailableError(task, "failed to access its state: " + e);
+      action.run();
+    } catch (OutOfMemoryError e) {
+      // Any loop of this process may have been affected.
+      throw e;
+    } catch (StageFailure e) {
+      handleFailure("job code failed", e);
+    } catch (Throwable e) {
+      handleFailure("the task failed outside its stages", e);
     }
+    monitor.leaveUserCode();
   }
 
   private void suspendTask(String cause, Throwable failure) {

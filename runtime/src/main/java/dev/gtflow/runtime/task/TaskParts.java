@@ -1,7 +1,9 @@
 package dev.gtflow.runtime.task;
 
+import dev.gtflow.runtime.channel.InputBacklog;
 import dev.gtflow.runtime.channel.OutboundChannel;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
+import dev.gtflow.runtime.checkpoint.SectionNames;
 import dev.gtflow.runtime.restore.ParentSection;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -13,6 +15,22 @@ import java.util.Optional;
 final class TaskParts {
   private final Map<Class<?>, TaskComponent> components = new LinkedHashMap<>();
   private final Map<String, CheckpointParticipant> participants = new LinkedHashMap<>();
+
+  private Optional<ChainDriver> chain = Optional.empty();
+
+  void addChain(ChainDriver driver) {
+    addComponent(driver);
+    addParticipant(SectionNames.KEYED_STATE, driver.getStore().getLog());
+    addParticipant(InputBacklog.SECTION_NAME, driver.getInputs().getBacklog());
+    chain = Optional.of(driver);
+  }
+
+  /**
+   * Is empty in a task that runs no stages, until their code has started, and once it is closed.
+   */
+  Optional<ChainDriver> findChain() {
+    return chain;
+  }
 
   void addComponent(TaskComponent component) {
     if (components.putIfAbsent(component.getClass(), component) != null) {
@@ -56,13 +74,15 @@ final class TaskParts {
     return cause;
   }
 
-  void closeComponent(TaskComponent component) {
-    components.remove(component.getClass());
-    component.close();
+  void closeChain() {
+    components.remove(ChainDriver.class);
+    chain.ifPresent(ChainDriver::close);
+    chain = Optional.empty();
   }
 
   void closeComponents() {
     components.values().forEach(TaskComponent::close);
     components.clear();
+    chain = Optional.empty();
   }
 }

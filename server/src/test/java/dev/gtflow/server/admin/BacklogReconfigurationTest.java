@@ -16,7 +16,7 @@ import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.runtime.spec.TaskSettings;
-import dev.gtflow.runtime.state.StateMemory;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.List;
