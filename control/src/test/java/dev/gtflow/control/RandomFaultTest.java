@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Random faults while tasks publish segment lists. {@code -DseedCount} runs more seeds. */
+/** Random faults while tasks publish segment lists. {@code -Dgtflow.seedCount} runs more seeds. */
 class RandomFaultTest {
   private static final class Run {
     final TestCluster cluster;
@@ -151,8 +151,8 @@ class RandomFaultTest {
   }
 
   static IntStream listSeeds() {
-    int firstSeed = Integer.getInteger("firstSeed", 0);
-    return IntStream.range(firstSeed, firstSeed + Integer.getInteger("seedCount", 60));
+    int firstSeed = Integer.getInteger("gtflow.firstSeed", 0);
+    return IntStream.range(firstSeed, firstSeed + Integer.getInteger("gtflow.seedCount", 60));
   }
 
   @ParameterizedTest

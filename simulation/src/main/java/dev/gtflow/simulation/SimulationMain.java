@@ -19,12 +19,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a range of seeds on several threads, until 20 have failed, or one seed with the nodes' logs.
+ * Runs a range of seeds on several threads, until some have failed, or one seed with the nodes'
+ * logs.
  */
 public final class SimulationMain {
   private static final String LOG_PROPERTY_PREFIX = "org.slf4j.simpleLogger.";
 
-  private static final int MAX_FAILURE_COUNT = 20;
+  private static final int DEFAULT_MAX_FAILURE_COUNT = 20;
+  private static final int PROGRESS_SEED_COUNT = 250;
   private static final int REPORTED_FRAME_COUNT = 8;
 
   /** In an unfiltered batch of this size, every feature is expected about ten times or more. */
@@ -34,6 +36,7 @@ public final class SimulationMain {
 
   public static void main(String[] commandLine) throws InterruptedException {
     RunPlan.Filter filter = RunPlan.Filter.NONE;
+    int maxFailureCount = DEFAULT_MAX_FAILURE_COUNT;
     String[] arguments = commandLine;
     for (; arguments.length >= 2; arguments = Arrays.copyOfRange(arguments, 2, arguments.length)) {
       Stream<String> names = Stream.of(arguments[1].split(","));
@@ -41,13 +44,15 @@ public final class SimulationMain {
         filter = new RunPlan.Filter(filter.jobKinds(), names.map(Fault::valueOf).toList());
       } else if (arguments[0].equals("--jobs")) {
         filter = new RunPlan.Filter(names.map(JobKind::valueOf).toList(), filter.faults());
+      } else if (arguments[0].equals("--max-failures")) {
+        maxFailureCount = Integer.parseInt(arguments[1]);
       } else {
         break;
       }
     }
     if (arguments.length == 0 || arguments.length > 3) {
       System.err.println(
-          "usage: simulate [--jobs JOB,...] [--faults FAULT,...]"
+          "usage: simulate [--jobs JOB,...] [--faults FAULT,...] [--max-failures COUNT]"
               + " FIRST_SEED [SEED_COUNT [THREAD_COUNT]]");
       System.err.println("jobs: " + List.of(JobKind.values()));
       System.err.println("faults: " + List.of(Fault.values()));
@@ -62,11 +67,12 @@ public final class SimulationMain {
         arguments.length == 3
             ? Integer.parseInt(arguments[2])
             : Runtime.getRuntime().availableProcessors();
-    System.exit(runSeeds(firstSeed, Long.parseLong(arguments[1]), threadCount, filter) ? 0 : 1);
+    long seedCount = Long.parseLong(arguments[1]);
+    System.exit(runSeeds(firstSeed, seedCount, threadCount, filter, maxFailureCount) ? 0 : 1);
   }
 
   private static boolean runSeeds(
-      long firstSeed, long seedCount, int threadCount, RunPlan.Filter filter)
+      long firstSeed, long seedCount, int threadCount, RunPlan.Filter filter, int maxFailureCount)
       throws InterruptedException {
     System.setProperty(LOG_PROPERTY_PREFIX + "defaultLogLevel", "off");
     Queue<SeedRun.Result> results = new ConcurrentLinkedQueue<>();
@@ -81,10 +87,13 @@ public final class SimulationMain {
                 executor.execute(
                     () -> {
                       try {
-                        if (failureCount.get() < MAX_FAILURE_COUNT) {
+                        if (failureCount.get() < maxFailureCount) {
                           results.add(SeedRun.runSimulation(new Simulator(seed), filter));
+                          if ((seed + 1 - firstSeed) % PROGRESS_SEED_COUNT == 0) {
+                            System.out.println(results.size() + " have passed so far");
+                          }
                         }
-                      } catch (AssertionError | RuntimeException e) {
+                      } catch (Error | RuntimeException e) {
                         failureCount.incrementAndGet();
                         System.out.println("seed " + seed + ": " + describeFailure(e));
                       }

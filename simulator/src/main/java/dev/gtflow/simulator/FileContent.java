@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,12 @@ final class FileContent {
   private int readWindowStart;
   private int readWindowEnd;
   private int size;
+  private IntConsumer growthListener = growthBytes -> {};
+
+  /** Calls {@code listener} with each change of the size, which may be negative. */
+  void setGrowthListener(IntConsumer listener) {
+    growthListener = listener;
+  }
 
   int getSize() {
     return size;
@@ -159,6 +166,7 @@ final class FileContent {
     } else if (newSize < size) {
       Arrays.fill(bytes, newSize, size, (byte) 0);
     }
+    growthListener.accept(newSize - size);
     size = newSize;
   }
 }

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A disk in memory that outlives its processes, and that can be slow, full, failing or corrupt. */
 public final class SimulatedDisk implements Disk {
@@ -48,6 +49,7 @@ public final class SimulatedDisk implements Disk {
   private long hangEndNanos;
   private long writtenByteCount;
   private long syncCount;
+  private long usedBytes;
 
   SimulatedDisk(Simulator simulator, RandomGenerator random) {
     this.simulator = simulator;
@@ -63,7 +65,10 @@ public final class SimulatedDisk implements Disk {
     if (failsOpen.test(path)) {
       throw new IOException("Too many open files");
     }
-    return new OpenFile(path, files.computeIfAbsent(path, key -> new FileContent()));
+    if (!files.containsKey(path)) {
+      putFile(path, new FileContent());
+    }
+    return new OpenFile(path, getContent(path));
   }
 
   @Override
@@ -97,7 +102,10 @@ public final class SimulatedDisk implements Disk {
       throw new NoSuchFileException(sourcePath);
     }
     paths.forEach(
-        path -> files.put(targetPath + path.substring(sourcePath.length()), files.remove(path)));
+        path ->
+            putFile(
+                targetPath + path.substring(sourcePath.length()),
+                Objects.requireNonNull(removeFile(path))));
   }
 
   @Override
@@ -105,7 +113,7 @@ public final class SimulatedDisk implements Disk {
     beginAccess();
     if (files.containsKey(path)) {
       beginChange(path);
-      files.remove(path);
+      removeFile(path);
     }
   }
 
@@ -120,7 +128,7 @@ public final class SimulatedDisk implements Disk {
   }
 
   public long getUsedBytes() {
-    return files.values().stream().mapToLong(FileContent::getSize).sum();
+    return usedBytes;
   }
 
   public long getSyncCount() {
@@ -221,7 +229,7 @@ public final class SimulatedDisk implements Disk {
 
   /** Removes a file from outside any process, as a file system repair may. */
   public void loseFile(String path) {
-    files.remove(path);
+    removeFile(path);
   }
 
   public boolean hasSameContent(SimulatedDisk other) {
@@ -242,7 +250,7 @@ public final class SimulatedDisk implements Disk {
   /** Returns an independent disk with the present content, as a backup would. */
   public SimulatedDisk copy() {
     SimulatedDisk copy = simulator.createDisk();
-    files.forEach((path, content) -> copy.files.put(path, content.copy()));
+    files.forEach((path, content) -> copy.putFile(path, content.copy()));
     return copy;
   }
 
@@ -253,6 +261,22 @@ public final class SimulatedDisk implements Disk {
   void setPowerSwitch(Runnable powerSwitch) {
     this.powerSwitch = powerSwitch;
     cancelSyncFaults();
+  }
+
+  private void putFile(String path, FileContent content) {
+    removeFile(path);
+    files.put(path, content);
+    usedBytes += content.getSize();
+    content.setGrowthListener(growthBytes -> usedBytes += growthBytes);
+  }
+
+  private @Nullable FileContent removeFile(String path) {
+    FileContent content = files.remove(path);
+    if (content != null) {
+      usedBytes -= content.getSize();
+      content.setGrowthListener(growthBytes -> {});
+    }
+    return content;
   }
 
   private Stream<String> streamPathsIn(String directory) {

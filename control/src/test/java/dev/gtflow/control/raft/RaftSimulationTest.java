@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-/** {@code -DseedCount} and {@code -DfirstSeed} select other seeds. */
+/** {@code -Dgtflow.seedCount} and {@code -Dgtflow.firstSeed} select other seeds. */
 class RaftSimulationTest {
   @Test
   void keepsInvariantsAndRecoversWithMinimalQuorum() {
-    int firstSeed = Integer.getInteger("firstSeed", 0);
-    for (int seed = firstSeed; seed < firstSeed + Integer.getInteger("seedCount", 90); seed++) {
+    int firstSeed = Integer.getInteger("gtflow.firstSeed", 0);
+    for (int seed = firstSeed;
+        seed < firstSeed + Integer.getInteger("gtflow.seedCount", 90);
+        seed++) {
       try {
         new RaftSimulation(seed).run();
       } catch (AssertionError | RuntimeException e) {
