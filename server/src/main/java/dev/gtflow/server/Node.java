@@ -274,6 +274,13 @@ public final class Node {
     return NodeDrain.drainNode(adminContext, settings.control().nodeId(), () -> true);
   }
 
+  /** Removes this worker from the cluster. */
+  public CompletableFuture<?> leaveCluster() {
+    // A node that is removed at once never learns the outcome of its own request.
+    return CompletableFuture.anyOf(
+        control.whenRemoved(), control.getNodeCatalog().removeNode(settings.control().nodeId()));
+  }
+
   /** Describes what is wrong with this node's disk, start or clock. */
   public Optional<String> findProblem() {
     return storage.findProblem().or(identity::findProblem).or(clockService::findProblem);

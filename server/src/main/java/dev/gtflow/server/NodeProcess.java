@@ -294,12 +294,7 @@ public final class NodeProcess {
 
   private void removeNode() {
     try {
-      // A node that is removed at once never learns the outcome of its own request.
-      callOnMainLoop(
-              () ->
-                  CompletableFuture.anyOf(
-                      node.getControl().whenRemoved(),
-                      node.getControl().getNodeCatalog().removeNode(config.nodeId())))
+      callOnMainLoop(node::leaveCluster)
           .orTimeout(REMOVAL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
           .join();
     } catch (CompletionException e) {

@@ -12,10 +12,13 @@ import dev.gtflow.protocol.cluster.NodeCatalog;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -35,6 +38,10 @@ final class Administrator {
   private final AdminClient admin;
   private final RandomGenerator random;
   private final JobSpec job;
+
+  /** Each completes when its job has resumed. */
+  private final Map<String, CompletableFuture<?>> lastStopsByJob = new HashMap<>();
+
   private String commandName = "";
   private CompletableFuture<?> command = CompletableFuture.completedFuture(null);
   private int codeVersion;
@@ -103,10 +110,21 @@ final class Administrator {
     String jobName = drawJob().getJobName();
     startCommand(
         "stop and resume",
-        () ->
-            admin
-                .changeJob(jobName, ChangeJob.Action.STOP)
-                .thenCompose(unused -> admin.changeJob(jobName, ChangeJob.Action.RESUME)));
+        () -> {
+          CompletableFuture<?> resumed =
+              admin
+                  .changeJob(jobName, ChangeJob.Action.STOP)
+                  .thenCompose(unused -> admin.changeJob(jobName, ChangeJob.Action.RESUME));
+          lastStopsByJob.put(jobName, resumed);
+          return resumed;
+        });
+  }
+
+  /** Returns a test of whether the job may have been stopped at some time since this call. */
+  BooleanSupplier watchStops(String jobName) {
+    CompletableFuture<?> lastStop = lastStopsByJob.get(jobName);
+    boolean isStopped = lastStop != null && !lastStop.isDone();
+    return () -> isStopped || !Objects.equals(lastStop, lastStopsByJob.get(jobName));
   }
 
   /** Faults may keep the channels from draining, and the cluster then refuses the upgrade. */
@@ -186,12 +204,16 @@ final class Administrator {
   /** The cluster refuses if faults have left no other node to take the tasks. */
   void drainNode(SimulatedNode node, Runnable onDrained) {
     startCommand(
-        "the drain of " + node,
+        nameDrain(node),
         () ->
             admin
                 .changeNode(node.getId(), ChangeNode.Action.DRAIN, NODE_CHANGE_TIMEOUT)
                 .exceptionally(cause -> tolerateRefusal(cause, NodeCatalog.NODE_CONFLICT))
                 .thenRun(onDrained));
+  }
+
+  boolean isDraining(SimulatedNode node) {
+    return !command.isDone() && commandName.equals(nameDrain(node));
   }
 
   void removeWorker(SimulatedNode worker) {
@@ -211,6 +233,10 @@ final class Administrator {
                 () ->
                     admin.changeNode(
                         server.getId(), ChangeNode.Action.REMOVE, NODE_CHANGE_TIMEOUT)));
+  }
+
+  private static String nameDrain(SimulatedNode node) {
+    return "the drain of " + node;
   }
 
   private JobSpec drawJob() {

@@ -2,6 +2,7 @@ package dev.gtflow.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.simulation.JobHistory.SinkRead;
 import dev.gtflow.simulation.jobs.ChainedJobs;
@@ -16,10 +17,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** Compares the sinks of the consumer of {@link ChainedJobs} with the upstream job's input. */
-final class ChainedHistory implements JobHistory {
+final class ChainedHistory implements JobHistory, StateModel {
   /** An entry by its sequence, or a window by its start. */
   private record ResultId(String key, long index) {}
 
@@ -30,6 +32,9 @@ final class ChainedHistory implements JobHistory {
   private final Map<ResultId, Long> countsByWindow = new LinkedHashMap<>();
   private final Map<String, Long> sentMarksByKey = new HashMap<>();
   private final Map<String, Long> acknowledgedMarksByKey = new HashMap<>();
+
+  /** The counts in the results that readers have seen. */
+  private final Map<String, Map<String, Integer>> readCountsByStage = new HashMap<>();
 
   ChainedHistory() {
     for (String sink : ChainedJobs.SINKS) {
@@ -111,6 +116,44 @@ final class ChainedHistory implements JobHistory {
         .findFirst();
   }
 
+  @Override
+  public Optional<StateModel> findStateModel() {
+    return Optional.of(this);
+  }
+
+  @Override
+  public List<String> listQueriedStages() {
+    return ChainedJobs.COUNTED_SINKS.stream().map(ChainedJobs::nameCounter).toList();
+  }
+
+  @Override
+  public String drawKey(RandomGenerator random) {
+    return ChainedJobs.KEYS.get(random.nextInt(ChainedJobs.KEYS.size()));
+  }
+
+  @Override
+  public Map<String, Integer> collectFlushedSequences(String stageName) {
+    Map<String, Integer> counts = new HashMap<>();
+    acknowledgedEntries.forEach(id -> counts.merge(id.key(), (int) id.index() + 1, Math::max));
+    return counts;
+  }
+
+  @Override
+  public int getReadSequence(String stageName, String key) {
+    return readCountsByStage.getOrDefault(stageName, Map.of()).getOrDefault(key, 0);
+  }
+
+  @Override
+  public int findSequence(String stageName, String key, JsonNode state, int minSequence) {
+    int count = state.required("count").asInt();
+    if (count < minSequence || (count > 0 && !sentEntries.contains(new ResultId(key, count - 1)))) {
+      throw new Violation(
+          "a query of %s in %s returned %s, which is below %d or above the sent entries"
+              .formatted(key, stageName, state, minSequence));
+    }
+    return count;
+  }
+
   private Stream<ResultId> streamDueResults(String sinkName) {
     long markMillis = computeMarkMillis(acknowledgedMarksByKey);
     return sinkName.equals(ChainedJobs.TIMED)
@@ -132,6 +175,11 @@ final class ChainedHistory implements JobHistory {
       throw new Violation(
           "the consumer's sink %s has the %s %s"
               .formatted(sinkName, isValid ? "repeated" : "wrong or early", result));
+    }
+    if (ChainedJobs.COUNTED_SINKS.contains(sinkName)) {
+      readCountsByStage
+          .computeIfAbsent(ChainedJobs.nameCounter(sinkName), unused -> new HashMap<>())
+          .merge(result.key(), (int) result.count() + 1, Math::max);
     }
   }
 

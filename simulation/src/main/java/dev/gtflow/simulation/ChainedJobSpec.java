@@ -11,6 +11,7 @@ import dev.gtflow.simulator.Simulator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
@@ -92,6 +93,11 @@ record ChainedJobSpec(boolean isUpstream, boolean hasRetention) implements JobSp
     return isUpstream
         ? random.nextBoolean() ? Map.of() : Map.of(ChainedJobs.UNORDERED, random.nextInt(1, 4))
         : GeneratedJobSpec.drawStageCounts(listStages(), random);
+  }
+
+  @Override
+  public Set<String> getWaitCauses() {
+    return Set.of("marks");
   }
 
   @Override

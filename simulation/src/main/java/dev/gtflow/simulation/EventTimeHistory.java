@@ -92,6 +92,11 @@ final class EventTimeHistory implements JobHistory {
     return expected == null ? 0 : expected.countResultsBefore(getCompleteMillis());
   }
 
+  @Override
+  public Optional<StateModel> findStateModel() {
+    return Optional.of(new DigestModel(input, this::getCompleteMillis));
+  }
+
   /** A batch is too slow to compute at each read, so this also checks for wrong output. */
   @Override
   public Optional<String> findMissingOutput() {

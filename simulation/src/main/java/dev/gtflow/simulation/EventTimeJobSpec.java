@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -98,6 +99,11 @@ final class EventTimeJobSpec implements JobSpec {
   @Override
   public Map<String, Integer> drawStageCounts(RandomGenerator random) {
     return GeneratedJobSpec.drawStageCounts(stages, random);
+  }
+
+  @Override
+  public Set<String> getWaitCauses() {
+    return Set.of("marks", "call");
   }
 
   @Override

@@ -123,7 +123,14 @@ final class FaultInjector {
       case RETENTION -> clocks.awaitExpiry();
       case REPLACED_PRODUCER -> workload.replaceProducer(random);
       case REPLACED_READER -> workload.replaceReader();
-      case FLUSH_AND_READ -> workload.flushAndRead();
+      case FLUSH_AND_READ -> {
+        if (random.nextBoolean()) {
+          // The flush then has a backlog to wait for.
+          slowDownStages(schedule.drawDuration().plusSeconds(2));
+          workload.runFor(Duration.ofSeconds(2));
+        }
+        workload.flushAndRead();
+      }
       case STOP_AND_RESUME -> administrator.stopAndResumeJob();
       case UPGRADE -> administrator.upgradeJob(/* changesCode= */ false);
       case CODE_CHANGE -> administrator.upgradeJob(/* changesCode= */ true);
@@ -142,7 +149,11 @@ final class FaultInjector {
         links.splitNetwork(schedule.drawDuration().multipliedBy(2));
       }
       case STATE_REWRITE -> administrator.rewriteStates();
-      case SLOW_STAGES -> slowDownStages(schedule.drawDuration());
+      case SLOW_STAGES -> {
+        Duration duration = schedule.drawDuration();
+        slowDownStages(duration);
+        workload.getBottlenecks().checkCausesAfter(duration);
+      }
       case AUTO_PARTITIONS -> {
         // Otherwise it finds the stages that the deploy or a repartitioning has left automatic.
         if (schedule.getRandom().nextInt(4) > 0) {
@@ -161,6 +172,7 @@ final class FaultInjector {
       case MEMBERSHIP_CHANGE -> membership.changeMembership();
       case RESIZE -> membership.resizeCluster();
       case ROLE_CHANGE -> membership.changeRole();
+      case WORKER_DEPARTURE -> membership.replaceWorker();
       case RESTART_OF_SURVIVORS, TOLERATED_FAILURES, CLUSTER_RESTORE -> {
         // These change how SeedRun ends the run.
       }

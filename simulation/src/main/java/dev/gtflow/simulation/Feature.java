@@ -78,6 +78,8 @@ enum Feature {
   GROUP_SUPERSEDED("protocol.group.GroupErrors#createSupersededError"),
   QUERY_UNDO("runtime.state.SectionUndo#swapContent"),
   QUERY_PAGE_LOAD("runtime.run.read.BackgroundReads#loadMissedPages"),
+  BOTTLENECK("server.status.BottleneckFinder#createBottleneck"),
+  WORKER_REMOVAL("server.Node#leaveCluster"),
   BROADCAST_TABLE("runtime.chain.MarkTracker#storeRow");
 
   /** Features that some run of a large batch must reach together. */

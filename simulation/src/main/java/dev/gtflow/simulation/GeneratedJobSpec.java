@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
@@ -106,6 +107,11 @@ final class GeneratedJobSpec implements JobSpec {
   @Override
   public Map<String, Integer> drawStageCounts(RandomGenerator random) {
     return drawStageCounts(stages, random);
+  }
+
+  @Override
+  public Set<String> getWaitCauses() {
+    return Set.of("call");
   }
 
   @Override

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.gtflow.client.AsyncGroupReader;
 import dev.gtflow.client.GroupOptions;
 import dev.gtflow.client.SinkBatch;
+import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.group.GroupErrors;
@@ -31,6 +32,7 @@ final class GroupMembers {
   private static final int MAX_MEMBER_COUNT = 5;
   private static final long POLL_NANOS = MILLISECONDS.toNanos(300);
   private static final long MAX_CHANGE_GAP_NANOS = SECONDS.toNanos(6);
+  private static final long RESTART_NANOS = SECONDS.toNanos(1);
   private static final long MAX_PAUSE_NANOS = SECONDS.toNanos(10);
 
   private final Simulator simulator;
@@ -129,12 +131,33 @@ final class GroupMembers {
     private GroupHistory.Transaction transaction = history.beginTransaction();
 
     Member() {
-      RouteWatcher routes = cluster.connect(process).watchRoutes(job.getJobName());
+      ClusterConnection connection = cluster.connect(process);
+      RouteWatcher routes = connection.watchRoutes(job.getJobName());
       Futures.onCompletion(
           routes.whenEndpointResolved(group.sinkName()),
-          (resolved, cause) ->
+          (resolved, cause) -> {
+            if (cause == null) {
               pollBatches(
-                  new AsyncGroupReader(routes, job.getJobName(), group, GroupOptions.FOLLOW)));
+                  new AsyncGroupReader(routes, job.getJobName(), group, GroupOptions.FOLLOW));
+            } else {
+              loop.execute(() -> restartProcess(RequestException.from(cause), connection));
+            }
+          });
+    }
+
+    /** A new client cannot tell that the servers have wrong volumes, so it exits. */
+    private void restartProcess(RequestException failure, ClusterConnection connection) {
+      if (!cluster.isJobRightlyUnknown(failure, connection, process.getNetwork())) {
+        throw new Violation("a member of " + group + " cannot start: " + failure.getMessage());
+      }
+      simulator.schedule(
+          RESTART_NANOS,
+          () -> {
+            process.kill();
+            if (members.remove(this)) {
+              members.add(new Member());
+            }
+          });
     }
 
     void pauseProcess() {

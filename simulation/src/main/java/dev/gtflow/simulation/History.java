@@ -151,7 +151,7 @@ final class History implements JobHistory, StateModel {
   }
 
   @Override
-  public int getReadSequence(String key) {
+  public int getReadSequence(String stageName, String key) {
     return readCountByKey.getOrDefault(key, 0);
   }
 

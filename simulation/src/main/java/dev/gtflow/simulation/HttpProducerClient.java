@@ -5,7 +5,6 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.protocol.route.RouteRequest;
 import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.server.Node;
 import dev.gtflow.server.relay.NumberedRecords;
@@ -100,10 +99,7 @@ final class HttpProducerClient {
    */
   private boolean isRetried(
       RequestException failure, ClusterConnection connection, Network network) {
-    long clusterId = network.getPeerFilter().getPolicy().getLocalIdentity().clusterId();
-    return failure.isTransient()
-        || (failure.getCode().equals(RouteRequest.UNKNOWN_JOB)
-            && (!connection.getDirectory().isEstablished() || cluster.isForeignId(clusterId)));
+    return failure.isTransient() || cluster.isJobRightlyUnknown(failure, connection, network);
   }
 
   private static <T> CompletableFuture<T> addTimeout(EventLoop loop, CompletableFuture<T> future) {

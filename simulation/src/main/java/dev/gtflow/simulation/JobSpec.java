@@ -7,6 +7,7 @@ import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /** The job of a {@link Workload}: its code, its input, its changes and the checks of its output. */
@@ -38,6 +39,11 @@ interface JobSpec {
   Map<String, Integer> drawStageCounts(RandomGenerator random);
 
   StateRewrite drawStateRewrite(RandomGenerator random);
+
+  /** Returns the causes of a bottleneck that only some jobs can have. */
+  default Set<String> getWaitCauses() {
+    return Set.of();
+  }
 
   /** Returns how long the job's idle timers may delay its output after progress has resumed. */
   default Duration getIdleTimerDelay() {

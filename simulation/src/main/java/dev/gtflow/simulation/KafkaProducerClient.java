@@ -37,6 +37,7 @@ final class KafkaProducerClient {
   private static final long PRODUCER_ID = 7;
   private static final int MAX_IN_FLIGHT_COUNT = 5;
   private static final int MAX_BATCH_RECORD_COUNT = 400;
+  private static final int FIRST_BATCH_RECORD_COUNT = 2;
   private static final int TEXT_PARTITION_COUNT = 5;
   private static final long MAX_TICK_NANOS = Duration.ofMillis(400).toNanos();
   private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
@@ -162,7 +163,9 @@ final class KafkaProducerClient {
       Batch batch = newBatches.computeIfAbsent(partition, unused -> new Batch());
       batch.records.add(createRecord(rule, line));
       batch.lineIndexes.add(journal.lineCount++);
-      if (batch.records.size() == MAX_BATCH_RECORD_COUNT) {
+      // A stream's first batch is small, so that its successor can overtake it.
+      if (batch.records.size()
+          == (partition.batches.isEmpty() ? FIRST_BATCH_RECORD_COUNT : MAX_BATCH_RECORD_COUNT)) {
         addBatch(partition, batch);
         newBatches.remove(partition);
       }
@@ -242,7 +245,9 @@ final class KafkaProducerClient {
   }
 
   private Optional<KafkaLink> selectLeader(Partition partition) {
-    if (partition.leader == null || !partition.leader.isOpen() || random.nextInt(60) == 0) {
+    // The batches of a stream that the relay does not know yet should take different paths.
+    boolean isChanged = random.nextInt(partition.openIndex == 0 ? 2 : 60) == 0;
+    if (partition.leader == null || !partition.leader.isOpen() || isChanged) {
       // Metadata lists only nodes that the controller hears, but may be stale.
       List<SimulatedNode> nodes =
           cluster.getNodes().stream()

@@ -1,18 +1,23 @@
 package dev.gtflow.simulation;
 
 import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.server.Node;
 import dev.gtflow.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Additions and removals of servers, and changes of their role. */
+/** Additions and removals of servers and workers, and changes of their role. */
 final class MembershipFaults {
   private static final Logger LOG = LoggerFactory.getLogger(MembershipFaults.class);
   private static final int MAX_SERVER_COUNT = 7;
   private static final int MAX_OVERLAPPED_CHANGE_COUNT = 2;
+  private static final Duration WORKER_REMOVAL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration CLIENT_REFRESH_TIMEOUT = Duration.ofSeconds(32);
 
   private final FaultSchedule schedule;
@@ -118,6 +123,57 @@ final class MembershipFaults {
     cluster.readmitServer(server);
     hasNewServers = true;
     schedule.repairCluster();
+  }
+
+  /**
+   * Stops a worker as SIGTERM does with {@code remove.on.stop}, and starts an empty one of the same
+   * name. If the worker has learned of its removal, the cluster must forget it.
+   */
+  void replaceWorker() {
+    List<SimulatedNode> workers =
+        cluster.getNodes().stream().filter(node -> node.getRole() == NodeRole.WORKER).toList();
+    SimulatedNode worker = workers.isEmpty() ? cluster.addWorker(0) : schedule.choose(workers);
+    awaitConnection(worker);
+    if (administrator.isDraining(worker)) {
+      return;
+    }
+    tryCall(worker, Node::drain, schedule.drawDuration());
+    boolean isRemoved = tryCall(worker, Node::leaveCluster, WORKER_REMOVAL_TIMEOUT);
+    LOG.info("{} stops, and knows of its removal: {}", worker, isRemoved);
+    worker.setHeld(true);
+    worker.replaceDisk(schedule.getSimulator().createDisk());
+    if (isRemoved) {
+      workload.waitUntil(
+          "the removal of " + worker,
+          () ->
+              cluster
+                  .findController()
+                  .filter(server -> server.getView().findNode(worker.getId()).isEmpty())
+                  .isPresent(),
+          FaultSchedule.REPAIR_TIMEOUT);
+    }
+    workload.runFor(schedule.drawDuration().dividedBy(2));
+    worker.setHeld(false);
+    worker.ensureRunning();
+    awaitConnection(worker);
+  }
+
+  private void awaitConnection(SimulatedNode worker) {
+    workload.waitUntil("the start of " + worker, worker::isConnected, FaultSchedule.REPAIR_TIMEOUT);
+  }
+
+  /** Calls the node on its main loop, and returns whether that succeeded within the timeout. */
+  private boolean tryCall(
+      SimulatedNode target, Function<Node, CompletableFuture<?>> call, Duration timeout) {
+    Node node = target.getNode();
+    CompletableFuture<?> result =
+        CompletableFuture.completedFuture(node)
+            .thenComposeAsync(each -> call.apply(each), target.getProcess().getMainLoop());
+    long deadlineNanos = schedule.getSimulator().nowNanos() + timeout.toNanos();
+    while (!result.isDone() && schedule.getSimulator().nowNanos() < deadlineNanos) {
+      workload.runFor(POLL_INTERVAL);
+    }
+    return result.isDone() && !result.isCompletedExceptionally();
   }
 
   private SimulatedNode addServer() {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +31,11 @@ final class QueryClients {
   private static final long MAX_PAUSE_NANOS = Duration.ofMillis(400).toNanos();
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final Set<String> EXPECTED_CODES =
-      Set.of(ReadKeys.OVERLOADED, ReadKeys.STATE_TOO_LARGE, TaskErrors.TASK_NOT_PROCESSING);
+      Set.of(ReadKeys.OVERLOADED, ReadKeys.STATE_TOO_LARGE);
 
   private record Target(String stageName, String key) {}
 
+  private final Administrator administrator;
   private final StateModel model;
   private final RandomGenerator random;
   private final Map<Target, Integer> committedSequences = new HashMap<>();
@@ -41,7 +43,13 @@ final class QueryClients {
   private boolean isSuspended;
   private String lastFailure = "none";
 
-  QueryClients(SimulatedCluster cluster, String jobName, StateModel model, RandomGenerator random) {
+  QueryClients(
+      SimulatedCluster cluster,
+      Administrator administrator,
+      String jobName,
+      StateModel model,
+      RandomGenerator random) {
+    this.administrator = administrator;
     this.model = model;
     this.random = random;
     for (int index = 0; index < CLIENT_COUNT; index++) {
@@ -117,19 +125,28 @@ final class QueryClients {
 
     private void sendQuery(Target target) {
       int minSequence =
-          Math.max(committedSequences.getOrDefault(target, 0), model.getReadSequence(target.key));
+          Math.max(
+              committedSequences.getOrDefault(target, 0),
+              model.getReadSequence(target.stageName, target.key));
       AsyncStateReader reader =
           readersByStage.computeIfAbsent(
               target.stageName, name -> new AsyncStateReader(directory, jobName, name, List.of()));
+      BooleanSupplier overlapsStop = administrator.watchStops(jobName);
       // The check is an action of its own, because a future would swallow a violation.
       Futures.onCompletion(
           reader.readState(target.key),
           (state, cause) ->
-              directory.loop().execute(() -> checkAnswer(target, minSequence, state, cause)));
+              directory
+                  .loop()
+                  .execute(() -> checkAnswer(target, minSequence, overlapsStop, state, cause)));
     }
 
     private void checkAnswer(
-        Target target, int minSequence, KeyState state, @Nullable Throwable cause) {
+        Target target,
+        int minSequence,
+        BooleanSupplier overlapsStop,
+        KeyState state,
+        @Nullable Throwable cause) {
       if (isStopped) {
         return;
       }
@@ -142,7 +159,11 @@ final class QueryClients {
       }
       RequestException failure = RequestException.from(cause);
       lastFailure = failure.getMessage();
-      if (!failure.isTransient() && !EXPECTED_CODES.contains(failure.getCode())) {
+      boolean isRefusedByStop =
+          failure.getCode().equals(TaskErrors.TASK_NOT_PROCESSING) && overlapsStop.getAsBoolean();
+      if (!failure.isTransient()
+          && !isRefusedByStop
+          && !EXPECTED_CODES.contains(failure.getCode())) {
         throw new Violation("the query of " + target + " failed: " + lastFailure);
       }
     }

@@ -112,6 +112,7 @@ final class SeedRun {
     workload.verifyReaderGroup();
     workload.verifyQueries();
     recordFeatureIf(workload.awaitRangeChanges() >= 100, Feature.HUNDRED_RANGE_CHANGES);
+    workload.getBottlenecks().awaitIdleStatus();
     if (faults.contains(Fault.CLUSTER_RESTORE)) {
       new ClusterRestore(schedule.getSimulator(), schedule.getWorkload())
           .restoreAndCheckCursors(schedule);

@@ -7,10 +7,13 @@ import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.StripeGroups;
+import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.Principal;
+import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.net.ServerAddress;
+import dev.gtflow.protocol.route.RouteRequest;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.server.Node;
 import dev.gtflow.server.NodeSettings;
@@ -145,6 +148,14 @@ final class SimulatedCluster {
 
   boolean isForeignId(long otherId) {
     return clusterId != 0 && otherId != 0 && otherId != clusterId;
+  }
+
+  /** Returns whether a client's job is unknown since its servers have empty or foreign volumes. */
+  boolean isJobRightlyUnknown(
+      RequestException failure, ClusterConnection connection, Network network) {
+    long connectedId = network.getPeerFilter().getPolicy().getLocalIdentity().clusterId();
+    return failure.getCode().equals(RouteRequest.UNKNOWN_JOB)
+        && (!connection.getDirectory().isEstablished() || isForeignId(connectedId));
   }
 
   List<ServerAddress> getSeedServers() {

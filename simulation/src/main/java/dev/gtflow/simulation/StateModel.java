@@ -15,7 +15,7 @@ interface StateModel {
   Map<String, Integer> collectFlushedSequences(String stageName);
 
   /** Returns a sequence that the stage has committed, since a reader has seen its output. */
-  default int getReadSequence(String key) {
+  default int getReadSequence(String stageName, String key) {
     return 0;
   }
 

@@ -132,6 +132,10 @@ final class Workload {
     return backups;
   }
 
+  BottleneckCheck getBottlenecks() {
+    return new BottleneckCheck(simulator, this, job);
+  }
+
   AdminClient getAdmin() {
     return administrator.getClient();
   }
@@ -463,7 +467,12 @@ final class Workload {
               .filter(model -> hasQueries)
               .map(
                   model ->
-                      new QueryClients(cluster, job.getJobName(), model, simulator.createRandom()))
+                      new QueryClients(
+                          cluster,
+                          administrator,
+                          job.getJobName(),
+                          model,
+                          simulator.createRandom()))
               .orElse(null);
       if (hasReaderGroup) {
         groupMembers =

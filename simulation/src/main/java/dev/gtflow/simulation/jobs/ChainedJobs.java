@@ -11,6 +11,7 @@ import dev.gtflow.api.KeyOrdered;
 import dev.gtflow.api.Pipeline;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.library.EventWindows;
 import dev.gtflow.api.library.WindowAggregate;
 import dev.gtflow.api.operator.Emitter;
@@ -39,13 +40,25 @@ public record ChainedJobs(Runnable onRecord) implements Job {
 
   public static final String EXTENSION_PARAMETER = "isExtended";
 
-  /** Behind only stateless stages, so its records may lack hashes. */
+  /**
+   * The source's own lines, which are stored without hashes, so the consumer selects their keys.
+   */
+  public static final String LINES = "lines";
+
+  /** Behind only stateless stages. */
   public static final String RAW = "raw";
 
   public static final String KEYED = "keyed";
   public static final String UNORDERED = "unordered";
   public static final String TIMED = "timed";
-  public static final List<String> SINKS = List.of(RAW, KEYED, UNORDERED, TIMED);
+  public static final List<String> SINKS = List.of(LINES, RAW, KEYED, UNORDERED, TIMED);
+
+  /**
+   * The consumer counts each key's entries of these sinks, in the stage that {@link #nameCounter}
+   * names.
+   */
+  public static final List<String> COUNTED_SINKS = List.of(LINES, RAW, KEYED);
+
   public static final List<String> KEYS =
       IntStream.range(0, 24).mapToObj("k%02d"::formatted).toList();
   public static final long WINDOW_MILLIS = 50;
@@ -95,6 +108,10 @@ public record ChainedJobs(Runnable onRecord) implements Job {
     return key.substring(key.length() - 1);
   }
 
+  public static String nameCounter(String sinkName) {
+    return "count-" + sinkName;
+  }
+
   @Override
   public void define(Pipeline pipeline, JobParameters parameters) {
     boolean isUpstream = parameters.getBoolean(UPSTREAM_PARAMETER, false);
@@ -122,10 +139,10 @@ public record ChainedJobs(Runnable onRecord) implements Job {
 
   private <T extends Entry> void defineUpstream(
       Pipeline pipeline, Codec<T> codec, Function<PlainEntry, T> converter) {
+    Flow<Text, KeyOrdered, ExactlyOnce> source = pipeline.readLines(SOURCE, KEY, ',', 0);
+    source.writeTo(LINES, BY_KEY);
     Flow<T, KeyOrdered, ExactlyOnce> lines =
-        pipeline
-            .readLines(SOURCE, KEY, ',', 0)
-            .map("parse", codec, line -> converter.apply(PlainEntry.parseLine(line.toString())));
+        source.map("parse", codec, line -> converter.apply(PlainEntry.parseLine(line.toString())));
     Flow<T, KeyOrdered, ExactlyOnce> entries =
         lines.filter("entries", entry -> entry.sequence() != MARK_SEQUENCE);
     entries.writeTo(RAW, BY_KEY);
@@ -158,14 +175,39 @@ public record ChainedJobs(Runnable onRecord) implements Job {
             late -> late.writeTo("late", BY_KEY))
         .keyBy(KEY, Entry::key)
         .sortByTime("sort")
+        // Behind a channel, so that its backlog can consist of acknowledged input.
+        .filter(
+            "delay",
+            entry -> {
+              onRecord.run();
+              return true;
+            })
         .writeEventsTo(TIMED, KEY);
   }
 
   private <T extends Entry> void defineConsumer(Pipeline pipeline, Codec<T> codec) {
+    pipeline
+        .readSink(
+            UPSTREAM, LINES, Codecs.TEXT, KEY, line -> PlainEntry.parseLine(line.toString()).key())
+        .process(
+            nameCounter(LINES),
+            BY_KEY,
+            context -> {
+              OneInputOperator<Entry> counter = createCounter(context);
+              return line -> {
+                Entry entry = PlainEntry.parseLine(line.toString());
+                if (entry.sequence() != MARK_SEQUENCE) {
+                  counter.process(entry);
+                }
+              };
+            },
+            OUTPUT)
+        .get(OUTPUT)
+        .writeTo(LINES, BY_KEY);
     for (String sink : List.of(RAW, KEYED)) {
       pipeline
           .readSink(UPSTREAM, sink, codec, KEY, Entry::key)
-          .process("count-" + sink, BY_KEY, this::<T>createCounter, OUTPUT)
+          .process(nameCounter(sink), BY_KEY, this::<T>createCounter, OUTPUT)
           .get(OUTPUT)
           .writeTo(sink, BY_KEY);
     }

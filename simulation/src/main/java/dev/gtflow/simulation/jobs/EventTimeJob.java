@@ -127,6 +127,10 @@ public final class EventTimeJob implements Job {
       Comparator.comparingLong(TimedItem::timeMillis)
           .thenComparing(timed -> ITEMS.encode(timed.item), Arrays::compareUnsigned);
 
+  /** The order in which a stage gets the items of a source's lines. */
+  public static final Comparator<Line> LINE_ORDER =
+      Comparator.comparing(EventTimeJob::createItem, ORDER);
+
   private final long seed;
   private final int tableDivisor;
   private final CallService service;
@@ -185,6 +189,7 @@ public final class EventTimeJob implements Job {
       nodesBySink.put("sink" + step, node);
       nodes.add(node);
     }
+    DigestProgram.addStage(nodes.get(0).keyFlow(DEVICE), codec);
   }
 
   /** Returns the results of each sink for the records that each source has accepted. */
@@ -221,11 +226,13 @@ public final class EventTimeJob implements Job {
         lines.map(name + "-items", codec, line -> new Item(line.device, line.value)),
         input ->
             input.linesBySource.getOrDefault(name, List.of()).stream()
-                .map(
-                    line ->
-                        new TimedItem(line.time.toEpochMilli(), new Item(line.device, line.value)))
+                .map(EventTimeJob::createItem)
                 .toList(),
         DEVICE);
+  }
+
+  private static TimedItem createItem(Line line) {
+    return new TimedItem(line.time.toEpochMilli(), new Item(line.device, line.value));
   }
 
   private Node addStep(String name, Kind kind, Node first, Node second) {
