@@ -14,10 +14,13 @@ import dev.gtflow.runtime.monitor.TaskState;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /** Stops, resumes and deletes jobs. */
 final class JobLifecycle {
+  private static final long RESEND_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final AdminContext context;
 
   JobLifecycle(AdminContext context) {
@@ -41,9 +44,23 @@ final class JobLifecycle {
     }
     JobState state =
         request.action() == ChangeJob.Action.STOP ? JobState.STOPPED : JobState.RUNNING;
-    return context
-        .retryConflicts(isActive, () -> setState(request.job(), state))
-        .thenCompose(changed -> context.waitUntilStarted(jobId, isActive));
+    boolean restartsTasks =
+        state == JobState.RUNNING
+            && context.getCluster().findJob(jobId).filter(job -> job.state() == state).isPresent();
+    CompletableFuture<Void> started =
+        context
+            .retryConflicts(isActive, () -> setState(request.job(), state))
+            .thenCompose(changed -> context.waitUntilStarted(jobId, isActive));
+    return restartsTasks
+        ? started.thenCompose(unused -> checkAfterResend(jobId, isActive))
+        : started;
+  }
+
+  /** A restored task gets the record that has suspended it only when its sender has reconnected. */
+  private CompletableFuture<Void> checkAfterResend(long jobId, BooleanSupplier isActive) {
+    CompletableFuture<Void> delay = new CompletableFuture<>();
+    context.services().getMainLoop().schedule(RESEND_NANOS, () -> delay.complete(null));
+    return delay.thenCompose(elapsed -> context.waitUntilStarted(jobId, isActive));
   }
 
   /** Succeeds if the job's latest change has not taken effect, and never will. */

@@ -105,8 +105,9 @@ class NodeFaultTest {
     assertThat(failing.flushAndReadTotals()).hasSize(1);
   }
 
-  @Test
-  void resumeLoadsNoFurtherCopyOfTheJob() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void resumeLoadsNoFurtherCopyOfTheJob(long seed) {
     Set<Object> loadedCopies = new HashSet<>();
     Job job =
         (pipeline, parameters) -> {
@@ -122,7 +123,7 @@ class NodeFaultTest {
                   })
               .writeTo("sums", Guarantee.unordered().exactlyOnce());
         };
-    AdminCluster failing = new AdminCluster(1, TaskSettings.DEFAULT, simulator -> job);
+    AdminCluster failing = new AdminCluster(seed, TaskSettings.DEFAULT, simulator -> job);
     failing.awaitResult(failing.deployJob(Map.of(), Optional.of(3)));
     CompletableFuture<Void> sent = failing.sendLines("key");
 

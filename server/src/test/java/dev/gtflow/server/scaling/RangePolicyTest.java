@@ -189,7 +189,10 @@ class RangePolicyTest {
     cluster =
         new ClusterLoad(
             Stream.of(95, 95, 95, 5).map(percent -> new ClusterLoad.Node(1000, percent)).toList());
-    runFor(Duration.ofSeconds(6));
+    // The next sample starts the 4 s for which the new node must keep its headroom.
+    runFor(Duration.ofSeconds(4));
+    assertThat(descriptions).isEmpty();
+    runFor(Duration.ofSeconds(2));
     assertThat(listNodeLoads()).containsExactly(750, 750, 750, 750);
     assertThat(map.entries()).hasSize(6);
   }
