@@ -227,6 +227,22 @@ add_mutation migration_omits_broadcast_rows StateMigration \
 add_mutation load_omits_conversion Conversions \
   'schemaNumber == steps.size()' 'true'
 
+use_cluster_seeds --jobs GENERATED --faults CODE_CHANGE
+add_mutation query_fails_during_import TaskQueries \
+  'spec.job().state() == JobState.IMPORTING' 'false'
+use_cluster_seeds --jobs EVENT_TIME
+add_mutation query_of_event_time_uses_old_version DurableReader \
+  '.getNumber() <= store.getLog()' '.getNumber() < store.getLog()'
+use_cluster_seeds --jobs CHAINED
+add_mutation query_of_consumer_uses_old_version DurableReader \
+  '.getNumber() <= store.getLog()' '.getNumber() < store.getLog()'
+
+use_cluster_seeds --jobs CHANNEL_TYPES --faults WORKER_DEPARTURE
+add_mutation departing_worker_stays_listed Node \
+  'control.getNodeCatalog().removeNode(settings.control().nodeId())' 'CompletableFuture.completedFuture(null)'
+add_mutation idle_task_is_a_bottleneck TaskBottleneck \
+  'time.computeOccupiedPermille() >= SATURATED_PERMILLE' 'true'
+
 use_cluster_seeds --faults SCOPED_TOKENS
 add_mutation isolated_node_accepts_tokens TokenService \
   '> current.expiryNanos()' '< 0'
@@ -257,6 +273,7 @@ add_mutation chained_mark_of_fastest_partition JobReader \
   '.min()' '.max()'
 add_mutation chained_mark_needs_a_record SinkPartition \
   'markMillis > checkpointedMarkMillis' 'false'
+use_cluster_seeds --jobs CHAINED --faults FLUSH_AND_READ
 add_mutation chained_flush_omits_upstream LinkGuard \
   'upstream.state() == JobState.STOPPED' 'true'
 

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  * @param hasRetention whether the upstream sinks delete each record as soon as they may, so that
  *     only the consumer's hold keeps it
  */
-record ChainedJobSpec(boolean isUpstream, boolean hasRetention) implements JobSpec {
+record ChainedJobSpec(boolean isUpstream, boolean hasRetention, boolean isJson) implements JobSpec {
   private static final int INPUT_COUNT = 3;
 
   @Override
@@ -33,7 +33,7 @@ record ChainedJobSpec(boolean isUpstream, boolean hasRetention) implements JobSp
 
   @Override
   public List<JobSpec> listJobs() {
-    return List.of(new ChainedJobSpec(/* isUpstream= */ true, hasRetention), this);
+    return List.of(new ChainedJobSpec(/* isUpstream= */ true, hasRetention, isJson), this);
   }
 
   @Override
@@ -60,7 +60,8 @@ record ChainedJobSpec(boolean isUpstream, boolean hasRetention) implements JobSp
                     new ChainedInput(
                         simulator.createRandom(),
                         ChainedJobs.KEYS.subList(index * keyCount, (index + 1) * keyCount),
-                        clockMillis),
+                        clockMillis,
+                        isJson),
                     history))
         .toList();
   }
@@ -72,7 +73,7 @@ record ChainedJobSpec(boolean isUpstream, boolean hasRetention) implements JobSp
       ChainedJobs.SINKS.forEach(sink -> retentionMillis.put(sink, 1L));
     }
     return new DeployOptions(
-        Map.of(ChainedJobs.UPSTREAM_PARAMETER, Boolean.toString(isUpstream)),
+        createParameters(),
         Optional.of(random.nextInt(1, 4)),
         drawStageCounts(random),
         random.nextInt(4) > 0,
@@ -106,11 +107,15 @@ record ChainedJobSpec(boolean isUpstream, boolean hasRetention) implements JobSp
         listStages(), ChainedJobs.KEYS.get(random.nextInt(ChainedJobs.KEYS.size())), random);
   }
 
+  private Map<String, String> createParameters() {
+    return Map.of(
+        ChainedJobs.UPSTREAM_PARAMETER,
+        Boolean.toString(isUpstream),
+        ChainedJobs.JSON_PARAMETER,
+        Boolean.toString(isJson));
+  }
+
   private List<Stage> listStages() {
-    return Jobs.build(
-            new ChainedJobs(() -> {}),
-            Map.of(ChainedJobs.UPSTREAM_PARAMETER, Boolean.toString(isUpstream)))
-        .graph()
-        .stages();
+    return Jobs.build(new ChainedJobs(() -> {}), createParameters()).graph().stages();
   }
 }

@@ -89,7 +89,9 @@ record RunPlan(
       case CHANNEL_TYPES -> new ChannelTypesSpec(isTimed(faults));
       case GENERATED -> new GeneratedJobSpec(random.nextLong(), keys);
       case EVENT_TIME -> new EventTimeJobSpec(random.nextLong(), keys);
-      case CHAINED -> new ChainedJobSpec(/* isUpstream= */ false, hasRetention());
+      case CHAINED ->
+          new ChainedJobSpec(
+              /* isUpstream= */ false, hasRetention(), /* isJson= */ random.nextBoolean());
     };
   }
 

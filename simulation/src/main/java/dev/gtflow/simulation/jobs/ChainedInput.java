@@ -1,5 +1,6 @@
 package dev.gtflow.simulation.jobs;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -12,11 +13,14 @@ public final class ChainedInput implements LineGenerator {
   private final RandomGenerator random;
   private final List<String> keys;
   private final long[] nextSequences;
+  private final boolean isJson;
 
   /** All generators of a run share it, so that no key holds the others' windows back for long. */
   private final AtomicLong clockMillis;
 
-  public ChainedInput(RandomGenerator random, List<String> keys, AtomicLong clockMillis) {
+  public ChainedInput(
+      RandomGenerator random, List<String> keys, AtomicLong clockMillis, boolean isJson) {
+    this.isJson = isJson;
     this.random = random;
     this.keys = keys;
     this.clockMillis = clockMillis;
@@ -50,6 +54,12 @@ public final class ChainedInput implements LineGenerator {
   public List<String> drawAuditLines() {
     clockMillis.addAndGet(MAX_DISORDER_MILLIS + ChainedJobs.WINDOW_MILLIS);
     return createMarks();
+  }
+
+  @Override
+  public byte[] encodeLine(String line) {
+    return (isJson ? ChainedJobs.PlainEntry.parseLine(line).formatJson() : line)
+        .getBytes(StandardCharsets.UTF_8);
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.gtflow.api.Pipeline;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.format.RecordFormat;
 import dev.gtflow.api.library.EventWindows;
 import dev.gtflow.api.library.WindowAggregate;
 import dev.gtflow.api.operator.Emitter;
@@ -24,6 +25,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -38,11 +40,15 @@ public record ChainedJobs(Runnable onRecord) implements Job {
   /** Selects the upstream job instead of the consumer. */
   public static final String UPSTREAM_PARAMETER = "isUpstream";
 
+  /**
+   * Makes the lines JSON. The source's tasks then do not know the keys, so the consumer selects
+   * them.
+   */
+  public static final String JSON_PARAMETER = "isJson";
+
   public static final String EXTENSION_PARAMETER = "isExtended";
 
-  /**
-   * The source's own lines, which are stored without hashes, so the consumer selects their keys.
-   */
+  /** The source's own lines, which are stored without hashes. */
   public static final String LINES = "lines";
 
   /** Behind only stateless stages. */
@@ -68,6 +74,7 @@ public record ChainedJobs(Runnable onRecord) implements Job {
 
   public static final Codec<Result> RESULTS = Codecs.ofRecord(Result.class);
 
+  private static final Pattern JSON_SYNTAX = Pattern.compile("\"\\w+\":|[{}\"]");
   private static final Key<String> KEY = Key.ofString("key");
   private static final Key<String> GROUP = Key.ofString("group");
   private static final Guarantee<KeyOrdered, ExactlyOnce> BY_KEY =
@@ -86,8 +93,13 @@ public record ChainedJobs(Runnable onRecord) implements Job {
   /** The first version. */
   public record PlainEntry(String key, long sequence, long timeMillis) implements Entry {
     public static PlainEntry parseLine(String line) {
-      String[] fields = line.split(",", -1);
+      String[] fields = JSON_SYNTAX.matcher(line).replaceAll("").split(",", -1);
       return new PlainEntry(fields[0], Long.parseLong(fields[1]), Long.parseLong(fields[2]));
+    }
+
+    String formatJson() {
+      return "{\"key\":\"%s\",\"sequence\":%d,\"timeMillis\":%d}"
+          .formatted(key, sequence, timeMillis);
     }
   }
 
@@ -114,32 +126,41 @@ public record ChainedJobs(Runnable onRecord) implements Job {
 
   @Override
   public void define(Pipeline pipeline, JobParameters parameters) {
-    boolean isUpstream = parameters.getBoolean(UPSTREAM_PARAMETER, false);
     if (parameters.getBoolean(EXTENSION_PARAMETER, false)) {
       defineJob(
           pipeline,
-          isUpstream,
+          parameters,
           Codecs.ofRecord(ExtendedEntry.class),
           entry ->
               new ExtendedEntry(
                   Optional.of("note"), entry.key(), entry.sequence(), entry.timeMillis()));
     } else {
-      defineJob(pipeline, isUpstream, Codecs.ofRecord(PlainEntry.class), entry -> entry);
+      defineJob(pipeline, parameters, Codecs.ofRecord(PlainEntry.class), entry -> entry);
     }
   }
 
   private <T extends Entry> void defineJob(
-      Pipeline pipeline, boolean isUpstream, Codec<T> codec, Function<PlainEntry, T> converter) {
-    if (isUpstream) {
-      defineUpstream(pipeline, codec, converter);
+      Pipeline pipeline,
+      JobParameters parameters,
+      Codec<T> codec,
+      Function<PlainEntry, T> converter) {
+    boolean isJson = parameters.getBoolean(JSON_PARAMETER, false);
+    if (parameters.getBoolean(UPSTREAM_PARAMETER, false)) {
+      defineUpstream(
+          isJson
+              ? pipeline.readLines(SOURCE, RecordFormat.ofJson(PlainEntry.class), KEY, "key")
+              : pipeline.readLines(SOURCE, KEY, ',', 0),
+          codec,
+          converter);
     } else {
       defineConsumer(pipeline, codec);
     }
   }
 
   private <T extends Entry> void defineUpstream(
-      Pipeline pipeline, Codec<T> codec, Function<PlainEntry, T> converter) {
-    Flow<Text, KeyOrdered, ExactlyOnce> source = pipeline.readLines(SOURCE, KEY, ',', 0);
+      Flow<Text, KeyOrdered, ExactlyOnce> source,
+      Codec<T> codec,
+      Function<PlainEntry, T> converter) {
     source.writeTo(LINES, BY_KEY);
     Flow<T, KeyOrdered, ExactlyOnce> lines =
         source.map("parse", codec, line -> converter.apply(PlainEntry.parseLine(line.toString())));
