@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -39,8 +38,10 @@ final class Administrator {
   private final RandomGenerator random;
   private final JobSpec job;
 
-  /** Each completes when its job has resumed. */
-  private final Map<String, CompletableFuture<?>> lastStopsByJob = new HashMap<>();
+  /** The stops that have begun, and the resumes that have finished. */
+  private final Map<String, Integer> stopCountsByJob = new HashMap<>();
+
+  private final Map<String, Integer> resumeCountsByJob = new HashMap<>();
 
   private String commandName = "";
   private CompletableFuture<?> command = CompletableFuture.completedFuture(null);
@@ -111,20 +112,18 @@ final class Administrator {
     startCommand(
         "stop and resume",
         () -> {
-          CompletableFuture<?> resumed =
-              admin
-                  .changeJob(jobName, ChangeJob.Action.STOP)
-                  .thenCompose(unused -> admin.changeJob(jobName, ChangeJob.Action.RESUME));
-          lastStopsByJob.put(jobName, resumed);
-          return resumed;
+          stopCountsByJob.merge(jobName, 1, Integer::sum);
+          return admin
+              .changeJob(jobName, ChangeJob.Action.STOP)
+              .thenCompose(unused -> admin.changeJob(jobName, ChangeJob.Action.RESUME))
+              .thenRun(() -> resumeCountsByJob.merge(jobName, 1, Integer::sum));
         });
   }
 
   /** Returns a test of whether the job may have been stopped at some time since this call. */
   BooleanSupplier watchStops(String jobName) {
-    CompletableFuture<?> lastStop = lastStopsByJob.get(jobName);
-    boolean isStopped = lastStop != null && !lastStop.isDone();
-    return () -> isStopped || !Objects.equals(lastStop, lastStopsByJob.get(jobName));
+    int resumeCount = resumeCountsByJob.getOrDefault(jobName, 0);
+    return () -> stopCountsByJob.getOrDefault(jobName, 0) > resumeCount;
   }
 
   /** Faults may keep the channels from draining, and the cluster then refuses the upgrade. */
