@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -38,7 +39,9 @@ final class JvmOptions {
           "--add-opens=java.base/java.lang=ALL-UNNAMED",
           "--enable-native-access=ALL-UNNAMED",
           "-Dsun.misc.unsafe.memory.access=allow");
-  private static final List<String> FULL_SIZE = List.of("-Xms320m", "-Xmn224m", "-Xmx3g");
+  private static final long INITIAL_HEAP_MIB = 320;
+  private static final List<String> FULL_SIZE =
+      List.of("-Xms" + INITIAL_HEAP_MIB + "m", "-Xmn224m", "-Xmx3g");
   private static final List<String> LEAN_SERVER =
       List.of("-Xms96m", "-Xmn64m", "-Xmx1g", "-XX:CICompilerCount=2");
   private static final List<String> LEAN_WORKER =
@@ -68,10 +71,15 @@ final class JvmOptions {
   /** Returns the defaults followed by {@code overrides}, which therefore take precedence. */
   static List<String> selectOptions(NodeRole role, int nodeCount, List<String> overrides) {
     List<String> options = new ArrayList<>(COMMON);
+    long heapMib = findMaxHeapMib(overrides).orElse(INITIAL_HEAP_MIB);
     if (isLargeCluster(nodeCount)) {
       options.addAll(role == NodeRole.SERVER ? LEAN_SERVER : LEAN_WORKER);
     } else {
-      options.addAll(FULL_SIZE);
+      // The JVM refuses an initial heap size above the maximum.
+      options.addAll(
+          heapMib < INITIAL_HEAP_MIB
+              ? List.of("-Xms" + heapMib + "m", "-Xmn" + heapMib / 4 + "m")
+              : FULL_SIZE);
       options.addAll(readOptions("node.options"));
       if (Runtime.getRuntime().availableProcessors() >= nodeCount + SPARE_CORE_COUNT) {
         options.addAll(readOptions("early-compilation.options"));
@@ -82,7 +90,7 @@ final class JvmOptions {
     }
     // The JVM refuses to start with two collectors.
     if (overrides.stream().noneMatch(JvmOptions::selectsCollector)) {
-      options.add(hasLargeHeap(overrides) ? G1 : "-XX:+UseSerialGC");
+      options.add(heapMib > MAX_SERIAL_HEAP_MIB ? G1 : "-XX:+UseSerialGC");
     }
     if (options.contains(G1) || overrides.contains(G1)) {
       // G1 enlarges a young generation that has only a minimum. See journal/young-generation.md.
@@ -104,16 +112,16 @@ final class JvmOptions {
     }
   }
 
-  private static boolean hasLargeHeap(List<String> options) {
-    long heapMib = 0;
+  private static OptionalLong findMaxHeapMib(List<String> options) {
+    OptionalLong heapMib = OptionalLong.empty();
     for (String option : options) {
       Matcher matcher = MAX_HEAP_OPTION.matcher(option);
       if (matcher.matches()) {
-        heapMib =
-            Long.parseLong(matcher.group(1)) * (matcher.group(2).equalsIgnoreCase("g") ? 1024 : 1);
+        long unitMib = matcher.group(2).equalsIgnoreCase("g") ? 1024 : 1;
+        heapMib = OptionalLong.of(Long.parseLong(matcher.group(1)) * unitMib);
       }
     }
-    return heapMib > MAX_SERIAL_HEAP_MIB;
+    return heapMib;
   }
 
   private static boolean selectsCollector(String option) {

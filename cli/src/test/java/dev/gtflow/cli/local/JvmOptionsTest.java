@@ -33,6 +33,14 @@ class JvmOptionsTest {
     }
   }
 
+  /** The JVM refuses an initial heap size above the maximum. */
+  @Test
+  void aSmallHeapLimitReplacesTheDefaultInitialSizes() {
+    assertThat(JvmOptions.selectOptions(NodeRole.SERVER, 3, List.of("-Xmx256m")))
+        .filteredOn(option -> option.matches("-Xm[sn].*"))
+        .containsExactly("-Xms256m", "-Xmn64m");
+  }
+
   @Test
   void theLastHeapLimitSelectsTheCollector() {
     assertThat(JvmOptions.selectOptions(NodeRole.SERVER, 3, List.of("-Xmx1g", "-Xmx8g")))

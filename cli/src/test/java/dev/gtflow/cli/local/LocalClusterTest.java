@@ -62,22 +62,25 @@ class LocalClusterTest {
     }
   }
 
-  /** The kernel takes some time to free the pages of the touched heap. */
   @Test
   void stopWaitsForTheLastThreadOfEachNode(@TempDir Path directory) throws Exception {
     try (LocalCluster cluster =
         LocalCluster.create(
             directory,
-            ClusterLayout.withFreePorts(1, 1),
-            Map.of(LocalCluster.JVM_OPTIONS, "-Xms1g -Xmx1g -XX:+AlwaysPreTouch"))) {
+            ClusterLayout.withFreePorts(3, 3),
+            Map.of(LocalCluster.JVM_OPTIONS, "-XX:TieredStopAtLevel=1"))) {
       cluster.start();
-      long pid = cluster.findProcess(cluster.getNodes().get(0)).orElseThrow().pid();
+      List<File> threadDirectories =
+          cluster.getNodes().stream()
+              .map(node -> cluster.findProcess(node).orElseThrow().pid())
+              .map(pid -> new File("/proc/" + pid + "/task"))
+              .toList();
 
       cluster.stop();
 
       // A zombie still lists its first thread, and a reaped process has no directory.
-      String[] threadIds = new File("/proc/" + pid + "/task").list();
-      assertThat(threadIds == null ? 0 : threadIds.length).isLessThanOrEqualTo(1);
+      assertThat(threadDirectories.stream().map(File::list).toList())
+          .allMatch(threadIds -> threadIds == null || threadIds.length <= 1);
     }
   }
 
