@@ -36,7 +36,7 @@ enum Feature {
   REROUTED_RECORDS("runtime.channel.OutboundChannel#appendRerouted"),
   AUTOMATIC_SPLIT("server.scaling.RangePolicy#createSplit"),
   AUTOMATIC_MERGE("server.scaling.RangePolicy#createMerge"),
-  STATE_MIGRATION("runtime.chain.StateMigration#copyKeys"),
+  STATE_MIGRATION("runtime.evolution.StateMigration#copyKeys"),
   MIGRATION_IN_PLACE("runtime.state.StateLog#inheritUnstoredRuns"),
   MIGRATION_CHECK("runtime.state.BackgroundCheck#checkBatches"),
   APPENDED_REMOVAL("runtime.collection.FlushWriter#writeRemoval"),

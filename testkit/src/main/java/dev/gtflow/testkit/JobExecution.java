@@ -22,7 +22,7 @@ import dev.gtflow.runtime.chain.CallPort;
 import dev.gtflow.runtime.chain.ChainEnvironment;
 import dev.gtflow.runtime.chain.ChainOutput;
 import dev.gtflow.runtime.chain.SinkAnnotator;
-import dev.gtflow.runtime.chain.StateMigration;
+import dev.gtflow.runtime.evolution.StateMigration;
 import dev.gtflow.runtime.upgrade.SourceSample;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -9,6 +9,7 @@ import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.api.internal.plan.StateConflict;
+import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.chain.ChainCalls;
 import dev.gtflow.runtime.chain.ChainEnvironment;
@@ -16,8 +17,9 @@ import dev.gtflow.runtime.chain.ChainInput;
 import dev.gtflow.runtime.chain.IsolatedStage;
 import dev.gtflow.runtime.chain.OperatorChain;
 import dev.gtflow.runtime.chain.StageFailure;
-import dev.gtflow.runtime.chain.StateMigration;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
+import dev.gtflow.runtime.evolution.StateMigration;
+import dev.gtflow.runtime.evolution.UpgradeChecks;
 import dev.gtflow.runtime.state.KeyedStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +35,9 @@ final class RestartingTask {
 
   private final SplittableRandom random;
   private final CallClock callClock;
+  private final Supplier<LoadedJob> jobLoader;
+  private final ChainPlan chainPlan;
+  private final HashRange range;
   private final Function<KeyedStore, OperatorChain> chainFactory;
   private final List<Bytes> sections = new ArrayList<>();
   private KeyedStore store;
@@ -50,6 +55,9 @@ final class RestartingTask {
       SplittableRandom random) {
     this.callClock = callClock;
     this.random = random;
+    this.jobLoader = jobLoader;
+    chainPlan = plan.getChain(groupId);
+    range = environment.getRangeMap(chainPlan).getRange(partition);
     this.chainFactory =
         newStore ->
             new OperatorChain(plan, groupId, partition, jobLoader.get(), environment, newStore);
@@ -109,8 +117,10 @@ final class RestartingTask {
 
   void checkUpgrade(List<StateConflict> conflicts) {
     try {
-      chain.finishRestore(conflicts);
-      chain.checkAddedProducers();
+      UpgradeChecks checks = new UpgradeChecks(chainPlan, store);
+      checks.checkConflicts(conflicts);
+      chain.finishRestore();
+      checks.checkAddedProducers(jobLoader.get(), range);
     } catch (StageFailure e) {
       throw new JobRejectedException(List.of(String.valueOf(e.getMessage())));
     }
@@ -170,7 +180,7 @@ final class RestartingTask {
     chain = chainFactory.apply(store);
     sections.forEach(store.getLog()::restoreSection);
     store.getLog().finishReplay();
-    chain.finishRestore(List.of());
+    chain.finishRestore();
     snapshotStartIndex = 0;
   }
 }

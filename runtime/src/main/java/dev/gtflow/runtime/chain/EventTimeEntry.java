@@ -13,9 +13,9 @@ import dev.gtflow.runtime.state.TaskMap;
  * @param groupId with {@code partition}, the task that wrote a MARK or a FINAL_TIME
  * @param row the encoded event of a ROW
  */
-record EventTimeEntry(
+public record EventTimeEntry(
     Kind kind, String subject, int groupId, int partition, int sender, byte[] row) {
-  enum Kind {
+  public enum Kind {
     /**
      * A value of {@link SenderMarks}, or one of the {@link UpstreamProducers}. Every release
      * deletes such an entry if it does not know the subject.
@@ -30,7 +30,7 @@ record EventTimeEntry(
   private static final Codec<EventTimeEntry> CODEC = Codecs.ofRecord(EventTimeEntry.class);
 
   /** Returns the entries of a task. The first call must precede the opening of {@code store}. */
-  static TaskMap<EventTimeEntry> getMap(KeyedStore store) {
+  public static TaskMap<EventTimeEntry> getMap(KeyedStore store) {
     return store.getTaskMap("#event-time", CODEC);
   }
 }

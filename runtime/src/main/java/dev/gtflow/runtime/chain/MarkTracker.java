@@ -66,10 +66,9 @@ final class MarkTracker {
   private final Map<String, SenderMarks> marksBySubject = new HashMap<>();
   private final Map<Integer, SenderMarks> marksByChannelId = new HashMap<>();
 
-  /** Only the first task has them: after a drain, all tasks have the same final time. */
-  private final Map<String, UpstreamProducers> producersByStage = new LinkedHashMap<>();
-
+  /** The {@link UpstreamProducers} of the stages, which only the first task stores. */
   private final Map<String, Long> startMillisBySubject = new LinkedHashMap<>();
+
   private final SenderMarks.EntryWriter markEntryWriter = this::writeMarkEntry;
   private long firedTimerCount;
 
@@ -121,9 +120,10 @@ final class MarkTracker {
             .add(environment.getSinkAnnotator(stage.name())::advanceMark);
       }
       if (rangeIndex == 0 && stage.kind().usesEventTime()) {
-        UpstreamProducers producers = new UpstreamProducers(job, stage.name());
-        producersByStage.put(stage.name(), producers);
-        producers.forEachEntry(startMillisBySubject::put);
+        new UpstreamProducers(job, stage.name())
+            .getProducersBySubject()
+            .forEach(
+                (subject, producer) -> startMillisBySubject.put(subject, producer.startMillis()));
       }
     }
     for (Channel channel : chain.fusedChannels()) {
@@ -192,29 +192,6 @@ final class MarkTracker {
       getVertex(channel.fromStage()).hasSentMark = false;
       hasWork = true;
     }
-  }
-
-  /** Throws if an upgrade adds a producer for a time whose results are final. Changes no state. */
-  void checkAddedProducers() {
-    Map<String, Long> valuesBySubject = new HashMap<>();
-    entries
-        .listEntries()
-        .forEach(stored -> valuesBySubject.put(stored.getKey().subject(), stored.getValue()));
-    producersByStage.forEach(
-        (stageName, producers) ->
-            producers.checkAddedProducers(valuesBySubject, readFinalMillis(stageName)));
-  }
-
-  /** Returns the latest restored time before which a stage may have emitted results. */
-  long readFinalMillis(String stageName) {
-    long millis = Long.MIN_VALUE;
-    for (Map.Entry<EventTimeEntry, Long> stored : entries.listEntries()) {
-      EventTimeEntry entry = stored.getKey();
-      if (entry.kind() == Kind.FINAL_TIME && entry.subject().equals(stageName)) {
-        millis = Math.max(millis, stored.getValue());
-      }
-    }
-    return millis;
   }
 
   /** Holds the marks of a stage, if it has any, at the earliest of its pending calls. */

@@ -19,7 +19,6 @@ import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.api.internal.plan.OrderOrigins;
 import dev.gtflow.api.internal.plan.Routing;
 import dev.gtflow.api.internal.plan.StageCode;
-import dev.gtflow.api.internal.plan.StateConflict;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.Operator;
 import dev.gtflow.protocol.admin.EventTimeProgress;
@@ -27,11 +26,9 @@ import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.range.RangeLayout;
 import dev.gtflow.protocol.range.RangeLookup;
 import dev.gtflow.protocol.range.RangeMap;
-import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.guard.LeakDetector;
 import dev.gtflow.runtime.state.KeyedStore;
 import java.lang.invoke.MethodHandles;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -44,7 +41,6 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -206,11 +202,6 @@ public final class OperatorChain {
             : createReceiver(channel));
   }
 
-  /** See {@link EncodedRecords#computeRoutingHash}. */
-  public ToIntFunction<Bytes> createRoutingHasher(int channelId) {
-    return new EncodedRecords(plan, channelId, job)::computeRoutingHash;
-  }
-
   /** Merged channels share an input and a schema, but each has its sender's codec. */
   private Codec<Object> getCodec(Channel channel) {
     return job.getCode(channel.fromStage()).outputCodecs().get(channel.outputIndex());
@@ -278,30 +269,9 @@ public final class OperatorChain {
         operatorsByStage, (stageName, error) -> new StageFailure(stageName, "(none)", error));
   }
 
-  /** Throws a {@link StageFailure} if this code adds a producer for a time that is final. */
-  public void checkAddedProducers() {
-    if (marks != null) {
-      marks.checkAddedProducers();
-    }
-  }
-
-  /**
-   * Must follow the replay of the store. Throws a {@link StageFailure} if that has state to which
-   * one of an upgrade's {@code conflicts} applies.
-   */
-  public void finishRestore(List<StateConflict> conflicts) {
-    StateConflicts.checkConflicts(conflicts, chain, invocation.store);
+  /** Must follow the replay of the store. */
+  public void finishRestore() {
     regroupings.finishRestore(environment.getRegroupingId(), invocation);
-  }
-
-  /** Throws a {@link StageFailure} if an event that an upgrade moves here has a final time. */
-  public void checkReroutedEvent(String stageName, long timeMillis) {
-    if (timeMillis < Objects.requireNonNull(marks).readFinalMillis(stageName)) {
-      throw StageFailure.createRefusal(
-          "a waiting record of %s gets a key of stage \"%s\" whose results for that time are final"
-              .formatted(Instant.ofEpochMilli(timeMillis), stageName),
-          "First upgrade to a fix that keeps the key selector");
-    }
   }
 
   /** Returns whether the state's memory limit or its backlog pauses work that is due. */

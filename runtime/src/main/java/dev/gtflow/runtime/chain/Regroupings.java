@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Remembers which results of a task's windows and timers precede an allowed change of keys. */
-final class Regroupings {
+public final class Regroupings {
   private final KeyedStore store;
 
   /** For each allowed change of keys, the latest end of the windows that were open. */
@@ -31,7 +31,7 @@ final class Regroupings {
   /**
    * Returns the regroupings of a task. The first call must precede the restore of {@code store}.
    */
-  static TaskMap<String> getMap(KeyedStore store) {
+  public static TaskMap<String> getMap(KeyedStore store) {
     return store.getInternalColumns().getTaskMap("#window-regroupings", Codecs.STRING);
   }
 

@@ -28,7 +28,7 @@ public final class StageFailure extends RuntimeException {
   }
 
   /** Returns a failure by which a task refuses an upgrade that does not suit its restored state. */
-  static StageFailure createRefusal(String reason, String remedy) {
+  public static StageFailure createRefusal(String reason, String remedy) {
     return new StageFailure(REFUSAL_PREFIX + abbreviate(reason) + ". " + remedy);
   }
 

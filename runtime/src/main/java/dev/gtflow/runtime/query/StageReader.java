@@ -6,7 +6,6 @@ import dev.gtflow.api.internal.graph.StateSpec;
 import dev.gtflow.protocol.query.ReadKeys.Outcome;
 import dev.gtflow.protocol.query.ReadKeys.Result;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.runtime.chain.KeyImage;
 import dev.gtflow.runtime.chain.StateNames;
 import dev.gtflow.runtime.state.DurableReader;
 import dev.gtflow.runtime.state.DurableReader.Version;

@@ -1,2 +1,5 @@
-/** Answers queries of committed keyed state, on a task's loop and between its records. */
+/**
+ * Answers queries of committed keyed state, and replaces the state of one key for an administrator.
+ * Both run on a task's loop, between its records.
+ */
 package dev.gtflow.runtime.query;

@@ -8,6 +8,7 @@ import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.api.internal.plan.Migration;
 import dev.gtflow.api.internal.plan.OrderOrigins;
 import dev.gtflow.api.internal.plan.Routing;
@@ -15,15 +16,16 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.range.RangeMap;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.chain.EncodedRecords;
 import dev.gtflow.runtime.chain.MarkCodec;
-import dev.gtflow.runtime.chain.OperatorChain;
-import dev.gtflow.runtime.chain.StateMigration;
 import dev.gtflow.runtime.channel.BacklogImport;
 import dev.gtflow.runtime.channel.InputBacklog;
 import dev.gtflow.runtime.checkpoint.CheckpointReplay;
 import dev.gtflow.runtime.checkpoint.RestoreSource;
 import dev.gtflow.runtime.checkpoint.SectionConsumer;
 import dev.gtflow.runtime.checkpoint.SectionNames;
+import dev.gtflow.runtime.evolution.StateMigration;
+import dev.gtflow.runtime.evolution.UpgradeChecks;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.KeyedStore;
@@ -41,16 +43,15 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 
 /**
  * Replays, on a new task's loop, the keyed state and the backlog of the old partitions whose hash
- * ranges overlap its own. Their keys or their states are disjoint, so their histories can follow
- * one another.
+ * ranges overlap its own. Their keys or their states are disjoint, so their logs can be replayed
+ * one after another.
  */
 public final class StateImport {
   private final TaskSpec spec;
-  private final OperatorChain operators;
+  private final LoadedJob code;
   private final KeyedStore store;
   private final InputBacklog inputBacklog;
   private final Function<TaskId, RestoreSource> checkpointsByTask;
@@ -70,14 +71,14 @@ public final class StateImport {
 
   public StateImport(
       TaskSpec spec,
-      OperatorChain operators,
+      LoadedJob code,
       KeyedStore store,
       InputBacklog inputBacklog,
       Function<TaskId, RestoreSource> checkpointsByTask,
       Supplier<KeyedStore> storeFactory) {
     this.storeFactory = storeFactory;
     this.spec = spec;
-    this.operators = operators;
+    this.code = code;
     this.store = store;
     this.inputBacklog = inputBacklog;
 
@@ -145,7 +146,10 @@ public final class StateImport {
     }
     return imported
         .thenRun(store.getLog()::finishReplay)
-        .thenRun(() -> reroutedMillisByStage.forEach(operators::checkReroutedEvent));
+        .thenRun(
+            () ->
+                reroutedMillisByStage.forEach(
+                    new UpgradeChecks(newChain, store)::checkReroutedEvent));
   }
 
   private void addSections(List<ParentSection> sections) {
@@ -300,13 +304,13 @@ public final class StateImport {
     JobGraph graph = spec.plan().graph();
     List<Integer> importers = newRanges.listOverlaps(oldRange);
     if (OrderOrigins.carriesHash(spec.plan(), graph.channels().get(channelId))) {
-      ToIntFunction<Bytes> hasher = operators.createRoutingHasher(channelId);
-      return (sequence, record) -> ownRange.containsHash(hasher.applyAsInt(record));
+      EncodedRecords records = new EncodedRecords(spec.plan(), channelId, code);
+      return (sequence, record) -> ownRange.containsHash(records.computeRoutingHash(record));
     }
     if (Routing.of(graph, graph.channels().get(channelId)) == Routing.HASH) {
-      ToIntFunction<Bytes> hasher = operators.createRoutingHasher(channelId);
+      EncodedRecords records = new EncodedRecords(spec.plan(), channelId, code);
       return (sequence, record) -> {
-        int hash = hasher.applyAsInt(record);
+        int hash = records.computeRoutingHash(record);
         return (hasNewCode || oldRange.containsHash(hash))
             ? ownRange.containsHash(hash)
             : selectRejectingPartition(hash, importers) == spec.id().partition();

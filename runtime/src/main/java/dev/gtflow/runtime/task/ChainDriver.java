@@ -1,7 +1,6 @@
 package dev.gtflow.runtime.task;
 
-import dev.gtflow.api.internal.graph.JobGraph;
-import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.protocol.admin.Activity;
 import dev.gtflow.protocol.admin.RecordCount;
@@ -14,6 +13,7 @@ import dev.gtflow.runtime.chain.DeferredRecords;
 import dev.gtflow.runtime.chain.OperatorChain;
 import dev.gtflow.runtime.chain.StateNames;
 import dev.gtflow.runtime.channel.OutboundChannel;
+import dev.gtflow.runtime.evolution.UpgradeChecks;
 import dev.gtflow.runtime.guard.JobThread;
 import dev.gtflow.runtime.monitor.TaskMonitor;
 import dev.gtflow.runtime.query.TaskQueries;
@@ -63,8 +63,9 @@ public final class ChainDriver implements TaskComponent {
 
   private static final long NO_TIMER = Long.MAX_VALUE;
 
-  private final JobGraph graph;
-  private final List<Stage> stages;
+  private final TaskSpec spec;
+  private final LoadedJob code;
+  private final ChainPlan plan;
   private final EventLoop loop;
   private final TaskMonitor monitor;
   private final ChainPorts ports;
@@ -92,13 +93,13 @@ public final class ChainDriver implements TaskComponent {
 
   ChainDriver(
       TaskEpoch epoch, LoadedJob code, ChainPorts ports, KeyedStore store, TaskQueries queries) {
-    TaskSpec spec = epoch.spec();
+    spec = epoch.spec();
     this.queries = queries;
     loop = epoch.loop();
     monitor = epoch.monitor();
     this.ports = ports;
-    graph = code.graph();
-    stages = spec.plan().getChain(spec.group().id()).stages();
+    this.code = code;
+    plan = spec.plan().getChain(spec.group().id());
 
     this.store = store;
 
@@ -110,7 +111,8 @@ public final class ChainDriver implements TaskComponent {
     flushWaiters = new FlushWaiters(chain.getCalls());
     lastOpenNanos = loop.nowNanos();
     selector =
-        new InputSelector(spec, epoch.lifecycle().getPhase(), chain, ports, store.getNodeMemory());
+        new InputSelector(
+            spec, epoch.lifecycle().getPhase(), code, chain, ports, store.getNodeMemory());
     interruptions =
         store.getIdleTimers().stream()
                 .anyMatch(timers -> timers.getTimeoutMillis() > InputWatermark.MAX_GRACE_MILLIS)
@@ -131,11 +133,11 @@ public final class ChainDriver implements TaskComponent {
   }
 
   TaskQueries.Target getQueryTarget() {
-    return new TaskQueries.Target(graph, store);
+    return new TaskQueries.Target(code.graph(), store);
   }
 
-  JobGraph getGraph() {
-    return graph;
+  LoadedJob getCode() {
+    return code;
   }
 
   long getProcessedRecordCount() {
@@ -161,7 +163,7 @@ public final class ChainDriver implements TaskComponent {
   /** Describes the stages that declare keyed state. Any thread may call this. */
   private List<StageState> describeStates() {
     StateMeter meter = store.getLog().getMeter();
-    return stages.stream()
+    return plan.stages().stream()
         .filter(stage -> !stage.states().isEmpty())
         .map(
             stage ->
@@ -287,6 +289,9 @@ public final class ChainDriver implements TaskComponent {
   }
 
   private void finishChainRestore() {
+    UpgradeChecks checks = new UpgradeChecks(plan, store);
+    checks.checkConflicts(selector.getPhase().conflicts());
+    chain.finishRestore();
     selector.finishRestore();
     if (interruptions != null) {
       interruptions.finishRestore();
@@ -294,7 +299,7 @@ public final class ChainDriver implements TaskComponent {
     ports.getWatermark().setChain(new WatermarkView());
     if (!selector.getPhase().mayCommit()) {
       // A failure in this phase abandons the upgrade.
-      chain.checkAddedProducers();
+      checks.checkAddedProducers(code, spec.getHashRange());
     }
   }
 

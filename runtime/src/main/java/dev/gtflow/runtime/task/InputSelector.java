@@ -6,12 +6,14 @@ import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ChannelPlan;
+import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.api.internal.plan.Routing;
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.runtime.chain.ChainInput;
+import dev.gtflow.runtime.chain.EncodedRecords;
 import dev.gtflow.runtime.chain.KeySenders;
 import dev.gtflow.runtime.chain.OperatorChain;
 import dev.gtflow.runtime.channel.InputBacklog;
@@ -36,6 +38,7 @@ final class InputSelector {
   private final TaskSpec spec;
   private final JobGraph graph;
   private final ChainPlan plan;
+  private final LoadedJob code;
   private final OperatorChain chain;
   private final ChainPorts ports;
   private final StateMemory memory;
@@ -52,9 +55,15 @@ final class InputSelector {
   private long backlogBytes;
 
   InputSelector(
-      TaskSpec spec, TaskPhase phase, OperatorChain chain, ChainPorts ports, StateMemory memory) {
+      TaskSpec spec,
+      TaskPhase phase,
+      LoadedJob code,
+      OperatorChain chain,
+      ChainPorts ports,
+      StateMemory memory) {
     this.spec = spec;
     this.phase = phase;
+    this.code = code;
     this.chain = chain;
     this.ports = ports;
     this.memory = memory;
@@ -86,8 +95,8 @@ final class InputSelector {
     isSelectionCurrent = false;
   }
 
+  /** Queues the restored backlog. */
   void finishRestore() {
-    chain.finishRestore(phase.conflicts());
     backlog
         .listRecords()
         .forEach(
@@ -211,7 +220,7 @@ final class InputSelector {
         channel.routing() == Routing.HASH
                 && phase.processesCarriedInput()
                 && graph.getStage(channel.channel().toStage()).findDeadLetterIndex() >= 0
-            ? chain.createRoutingHasher(channel.id())
+            ? new EncodedRecords(spec.plan(), channel.id(), code)::computeRoutingHash
             : null;
     if (senders == null && hasher == null) {
       return batch.length();

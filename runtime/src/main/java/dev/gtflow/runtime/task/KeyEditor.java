@@ -1,7 +1,7 @@
 package dev.gtflow.runtime.task;
 
-import dev.gtflow.runtime.chain.KeyImage;
 import dev.gtflow.runtime.node.TaskErrors;
+import dev.gtflow.runtime.query.KeyImage;
 import dev.gtflow.runtime.spec.TaskSpec;
 import java.util.HexFormat;
 import org.slf4j.Logger;
@@ -18,7 +18,7 @@ record KeyEditor(TaskSpec spec, TaskFailureHandler failures) {
       response =
           KeyImage.replaceImage(
               chain.getStore(),
-              chain.getGraph().getStage(request.stageName()),
+              chain.getCode().graph().getStage(request.stageName()),
               chain.getOperators().hasTimerCallback(request.stageName()),
               request);
     } catch (Error e) {

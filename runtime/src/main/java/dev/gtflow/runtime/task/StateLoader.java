@@ -214,7 +214,7 @@ final class StateLoader {
       ChainDriver driver, Function<TaskId, RestoreSource> checkpointsByTask) {
     return new StateImport(
         spec,
-        driver.getOperators(),
+        driver.getCode(),
         driver.getStore(),
         driver.getInputs().getBacklog(),
         checkpointsByTask,

@@ -22,6 +22,7 @@ import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
+import dev.gtflow.runtime.query.KeyImage;
 import dev.gtflow.runtime.run.compaction.RunSettings;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.SimulatedRuns;

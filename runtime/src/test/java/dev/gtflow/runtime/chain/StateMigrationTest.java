@@ -16,6 +16,7 @@ import dev.gtflow.api.internal.plan.Planner;
 import dev.gtflow.api.operator.Output;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.evolution.StateMigration;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.StateLog;
 import dev.gtflow.runtime.state.memory.StateMemory;

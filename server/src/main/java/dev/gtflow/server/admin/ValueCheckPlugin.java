@@ -9,7 +9,7 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Permission;
-import dev.gtflow.runtime.chain.CheckTargets;
+import dev.gtflow.runtime.evolution.CheckTargets;
 import dev.gtflow.runtime.host.TaskPlugin;
 import dev.gtflow.runtime.host.TaskRouter;
 import dev.gtflow.runtime.node.NodeServices;

@@ -1,10 +1,13 @@
-package dev.gtflow.runtime.chain;
+package dev.gtflow.runtime.evolution;
 
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.internal.evolution.MigrationRules;
 import dev.gtflow.api.internal.evolution.SchemaResolver;
 import dev.gtflow.api.internal.evolution.ValueConverter;
 import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.runtime.chain.EventTimeEntry;
+import dev.gtflow.runtime.chain.Regroupings;
+import dev.gtflow.runtime.chain.UpstreamProducers;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.TaskMap;
 import java.util.HashMap;

@@ -1,4 +1,4 @@
-package dev.gtflow.runtime.chain;
+package dev.gtflow.runtime.evolution;
 
 import dev.gtflow.api.internal.evolution.MigrationRules;
 import dev.gtflow.api.internal.plan.ChainPlan;
@@ -6,6 +6,12 @@ import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.api.operator.MetricCounter;
+import dev.gtflow.runtime.chain.CallPort;
+import dev.gtflow.runtime.chain.ChainEnvironment;
+import dev.gtflow.runtime.chain.ChainOutput;
+import dev.gtflow.runtime.chain.IsolatedStage;
+import dev.gtflow.runtime.chain.OperatorChain;
+import dev.gtflow.runtime.chain.StageFailure;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.ValueCheck;
 import dev.gtflow.runtime.state.ValueRefusal;

@@ -1,4 +1,4 @@
-package dev.gtflow.runtime.chain;
+package dev.gtflow.runtime.query;
 
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Decoder;
@@ -17,6 +17,7 @@ import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireFormat;
+import dev.gtflow.runtime.chain.StateNames;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.StateAccessor;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.gtflow.runtime.chain;
+package dev.gtflow.runtime.evolution;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
@@ -14,6 +14,8 @@ import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.graph.StateSpec;
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.runtime.chain.IsolatedStage;
+import dev.gtflow.runtime.chain.StateNames;
 import dev.gtflow.runtime.state.InPlaceMigration;
 import dev.gtflow.runtime.state.InPlaceMigration.Mapping;
 import dev.gtflow.runtime.state.InternalColumns;
