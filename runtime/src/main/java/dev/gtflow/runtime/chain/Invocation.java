@@ -26,7 +26,7 @@ final class Invocation {
 
   final KeyedStore store;
   final HashRange hashRange;
-  final KeySampler keySampler = new KeySampler();
+  final HotKeySampler keySampler = new HotKeySampler();
   final HashSampler hashSampler;
   final StageProfiler profiler;
   final DeferredRecords deferredRecords;

@@ -5,10 +5,10 @@ import java.util.List;
 
 /** How a task's recent load is spread over its keys. Any thread may read it. */
 public final class KeyStatistics {
-  private final KeySampler keySampler;
+  private final HotKeySampler keySampler;
   private final HashSampler hashSampler;
 
-  KeyStatistics(KeySampler keySampler, HashSampler hashSampler) {
+  KeyStatistics(HotKeySampler keySampler, HashSampler hashSampler) {
     this.keySampler = keySampler;
     this.hashSampler = hashSampler;
   }

@@ -76,7 +76,7 @@ public final class TaskHost {
     deleteSpillFiles();
     frameDispatcher.start();
     flusher.start();
-    WatermarkService.serveRequests(services, tasks);
+    CutoffService.serveRequests(services, tasks);
     SharedRunTrimmer.serveRequests(services, tasks);
     new WaitingInputForwarder(services, tasks).start();
     StateTransfer.serveReads(services, tasks);

@@ -16,11 +16,11 @@ import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.run.manifest.RunLocation;
 import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.KeyedStore;
-import dev.gtflow.runtime.task.GetWatermark;
+import dev.gtflow.runtime.task.CutoffAges;
+import dev.gtflow.runtime.task.GetCutoff;
 import dev.gtflow.runtime.task.HostPort;
 import dev.gtflow.runtime.task.Milestone;
 import dev.gtflow.runtime.task.TaskLoop;
-import dev.gtflow.runtime.task.WatermarkAges;
 import dev.gtflow.storage.Log;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -279,12 +279,12 @@ final class TaskResources implements HostPort {
   }
 
   @Override
-  public CompletableFuture<List<WatermarkAges>> askSenders(List<GetWatermark> requests) {
+  public CompletableFuture<List<CutoffAges>> askSenders(List<GetCutoff> requests) {
     CompletableFuture<Void> delivered = new CompletableFuture<>();
     return mailbox.offer(
             () -> mainLoop.execute(() -> delivered.complete(null)), 0, /* isBatched= */ false)
-        ? delivered.thenCompose(ignored -> WatermarkService.askSenders(services, requests))
-        : CompletableFuture.completedFuture(List.of(new WatermarkAges(0, 0)));
+        ? delivered.thenCompose(ignored -> CutoffService.askSenders(services, requests))
+        : CompletableFuture.completedFuture(List.of(new CutoffAges(0, 0)));
   }
 
   @Override

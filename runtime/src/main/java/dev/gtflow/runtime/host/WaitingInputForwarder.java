@@ -5,13 +5,13 @@ import dev.gtflow.protocol.ingest.WaitingInputReport;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.runtime.node.NodeServices;
-import dev.gtflow.runtime.task.InputWatermark;
+import dev.gtflow.runtime.task.InputCutoff;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
-/** Takes each {@link WaitingInputReport} to the watermarks of its tasks. Main loop only. */
+/** Takes each {@link WaitingInputReport} to the cutoffs of its tasks. Main loop only. */
 final class WaitingInputForwarder {
   /** Every producer reports a failed owner, so their reports are combined for this long. */
   private static final long DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -34,8 +34,7 @@ final class WaitingInputForwarder {
   private void handleReport(Peer sender, WaitingInputReport report) {
     for (TaskId task : report.tasks()) {
       if (tasks.findLive(task) != null) {
-        tasks.execute(
-            task, InputWatermark.class, watermark -> watermark.recordWait(report.waitNanos()));
+        tasks.execute(task, InputCutoff.class, cutoff -> cutoff.recordWait(report.waitNanos()));
       } else if (sender.isClient() && services.cluster().findAssignment(task).isPresent()) {
         if (waitNanosByTask.isEmpty()) {
           services.getMainLoop().schedule(DELAY_NANOS, this::forwardReports);

@@ -29,7 +29,7 @@ final class BatchQueue implements InputQueue {
   private final WaitTracker waits = new WaitTracker();
 
   /** By sender, in the order of their turns. Empty whenever {@link #batches} is. */
-  private final Map<String, Deque<Batch>> deferredBatches = new LinkedHashMap<>();
+  private final Map<String, Deque<Batch>> bulkBatchesBySender = new LinkedHashMap<>();
 
   /** The unconsumed records of the first batch, or of several joined ones. */
   private Bytes headRecords = Bytes.EMPTY;
@@ -57,8 +57,8 @@ final class BatchQueue implements InputQueue {
   @Override
   public void submit(String senderId, boolean isBulk, Bytes batch, ProgressListener listener) {
     submit(batch, listener);
-    if (batches.size() > 1 && (isBulk || deferredBatches.containsKey(senderId))) {
-      deferredBatches
+    if (batches.size() > 1 && (isBulk || bulkBatchesBySender.containsKey(senderId))) {
+      bulkBatchesBySender
           .computeIfAbsent(senderId, unused -> new ArrayDeque<>())
           .add(batches.removeLast());
     }
@@ -82,7 +82,7 @@ final class BatchQueue implements InputQueue {
   /** Drops the batches without reporting them, since their senders will reroute them. */
   void clear() {
     batches.clear();
-    deferredBatches.clear();
+    bulkBatchesBySender.clear();
     headRecords = Bytes.EMPTY;
     consumedBytes = 0;
     queuedBytes = 0;
@@ -130,20 +130,20 @@ final class BatchQueue implements InputQueue {
       boolean isBatchComplete = consumedBytes == batch.records().length();
       if (isBatchComplete) {
         batches.removeFirst();
-        admitDeferredBatch();
+        admitBulkBatch();
         consumedBytes = 0;
       }
       batch.listener().onProcessed(processed, processedCount, isBatchComplete);
     }
   }
 
-  private void admitDeferredBatch() {
-    if (batches.isEmpty() && !deferredBatches.isEmpty()) {
-      String senderId = deferredBatches.keySet().iterator().next();
-      Deque<Batch> senderBatches = requireNonNull(deferredBatches.remove(senderId));
+  private void admitBulkBatch() {
+    if (batches.isEmpty() && !bulkBatchesBySender.isEmpty()) {
+      String senderId = bulkBatchesBySender.keySet().iterator().next();
+      Deque<Batch> senderBatches = requireNonNull(bulkBatchesBySender.remove(senderId));
       batches.add(senderBatches.remove());
       if (!senderBatches.isEmpty()) {
-        deferredBatches.put(senderId, senderBatches);
+        bulkBatchesBySender.put(senderId, senderBatches);
       }
     }
   }

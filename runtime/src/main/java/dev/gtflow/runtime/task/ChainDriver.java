@@ -30,8 +30,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a task's operator chain: its inputs in turn, its timers and its deferred work. It yields the
- * loop regularly, so acknowledgments and checkpoints are not held up by a backlog.
+ * Runs a task's operator chain: its inputs in turn, its timers and its unfinished work. It yields
+ * the loop regularly, so acknowledgments and checkpoints are not held up by a backlog.
  */
 public final class ChainDriver implements TaskComponent {
 
@@ -115,7 +115,7 @@ public final class ChainDriver implements TaskComponent {
             spec, epoch.lifecycle().getPhase(), code, chain, ports, store.getNodeMemory());
     interruptions =
         store.getIdleTimers().stream()
-                .anyMatch(timers -> timers.getTimeoutMillis() > InputWatermark.MAX_GRACE_MILLIS)
+                .anyMatch(timers -> timers.getTimeoutMillis() > InputCutoff.MAX_GRACE_MILLIS)
             ? new InputInterruptions(store, spec.id().toString())
             : null;
   }
@@ -180,7 +180,7 @@ public final class ChainDriver implements TaskComponent {
             : 0);
   }
 
-  boolean hasDeferredWork() {
+  boolean hasUnfinishedWork() {
     return chain.hasResumptions() || selector.getBacklogBytes() > 0;
   }
 
@@ -214,7 +214,7 @@ public final class ChainDriver implements TaskComponent {
     if (interruptions != null) {
       interruptions.resetIfUnused(ports.getCurrentTimeMillis());
       if (interruptions.tryBeginPoll(ports.getCurrentTimeMillis())) {
-        ports.getWatermark().pollIfDue();
+        ports.getCutoff().pollIfDue();
       }
     }
     deferredRecords.ifPresent(records -> records.begin(loop::nowNanos));
@@ -262,7 +262,7 @@ public final class ChainDriver implements TaskComponent {
   }
 
   /** Completes when no operator has work or calls left over from the input processed so far. */
-  CompletableFuture<Void> awaitDeferredWork() {
+  CompletableFuture<Void> awaitUnfinishedWork() {
     return flushWaiters.addWaiter();
   }
 
@@ -296,7 +296,7 @@ public final class ChainDriver implements TaskComponent {
     if (interruptions != null) {
       interruptions.finishRestore();
     }
-    ports.getWatermark().setChain(new WatermarkView());
+    ports.getCutoff().setChain(new CutoffView());
     if (!selector.getPhase().mayCommit()) {
       // A failure in this phase abandons the upgrade.
       checks.checkAddedProducers(code, spec.getHashRange());
@@ -322,18 +322,18 @@ public final class ChainDriver implements TaskComponent {
     selector.close();
     // These outlive the chain, and would keep the job's classes from being unloaded.
     monitor.setSources(List::of, List::of, List::of, List::of);
-    ports.getWatermark().removeChain();
+    ports.getCutoff().removeChain();
   }
 
-  private final class WatermarkView implements InputWatermark.Chain {
+  private final class CutoffView implements InputCutoff.Chain {
     @Override
     public boolean hasBacklog() {
       return selector.getBacklogBytes() > 0;
     }
 
     @Override
-    public boolean hasDeferredWork() {
-      return ChainDriver.this.hasDeferredWork();
+    public boolean hasUnfinishedWork() {
+      return ChainDriver.this.hasUnfinishedWork();
     }
 
     @Override
@@ -356,7 +356,7 @@ public final class ChainDriver implements TaskComponent {
   private boolean runRound() {
     List<Input> inputs = selector.selectInputs();
     boolean hasProgress = chain.runResumptions();
-    if (!flushWaiters.isEmpty() && !hasDeferredWork()) {
+    if (!flushWaiters.isEmpty() && !hasUnfinishedWork()) {
       flushWaiters.completeWaiters();
     }
     if (selector.getPhase().isOpen() && chain.runTimers()) {
@@ -440,7 +440,7 @@ public final class ChainDriver implements TaskComponent {
               delayNanos,
               () -> {
                 wakeUpMillis = NO_TIMER;
-                ports.getWatermark().checkDelay(dueNanos);
+                ports.getCutoff().checkDelay(dueNanos);
               });
     }
   }
@@ -448,7 +448,7 @@ public final class ChainDriver implements TaskComponent {
   /** Idle timers are looked at once in a poll interval: most are postponed, or wait for a poll. */
   private long getNextTimerMillis(long nowMillis) {
     long pollMillis =
-        nowMillis + TimeUnit.NANOSECONDS.toMillis(ports.getWatermark().getPollIntervalNanos());
+        nowMillis + TimeUnit.NANOSECONDS.toMillis(ports.getCutoff().getPollIntervalNanos());
     long timerMillis =
         Math.min(chain.getNextTimerMillis(), Math.max(chain.getNextIdleTimerMillis(), pollMillis));
     return interruptions == null

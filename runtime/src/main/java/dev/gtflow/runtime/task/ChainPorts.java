@@ -42,7 +42,7 @@ final class ChainPorts implements ChainEnvironment {
   private final String jobName;
   private final TaskSpec spec;
   private final TaskChannels channels;
-  private final InputWatermark watermark;
+  private final InputCutoff cutoff;
   private final ChannelContext context;
   private final Map<String, SourceQueue> sourceQueues = new HashMap<>();
 
@@ -54,9 +54,8 @@ final class ChainPorts implements ChainEnvironment {
   /** Has the latest layouts. */
   private JobInfo job;
 
-  ChainPorts(
-      TaskSpec spec, NodeServices services, ChannelContext context, InputWatermark watermark) {
-    this.watermark = watermark;
+  ChainPorts(TaskSpec spec, NodeServices services, ChannelContext context, InputCutoff cutoff) {
+    this.cutoff = cutoff;
     this.services = services;
     this.context = context;
     jobName = spec.job().name();
@@ -69,13 +68,13 @@ final class ChainPorts implements ChainEnvironment {
     return channels;
   }
 
-  InputWatermark getWatermark() {
-    return watermark;
+  InputCutoff getCutoff() {
+    return cutoff;
   }
 
   SourceQueue getSourceQueue(String sourceName) {
     SourceQueue queue =
-        sourceQueues.computeIfAbsent(sourceName, name -> watermark.createSourceQueue());
+        sourceQueues.computeIfAbsent(sourceName, name -> cutoff.createSourceQueue());
     queues.putIfAbsent("source/" + sourceName, queue.getBatches());
     return queue;
   }
@@ -136,7 +135,7 @@ final class ChainPorts implements ChainEnvironment {
   void setLayouts(JobInfo newJob) {
     job = newJob;
     channels.setLayouts(newJob);
-    watermark.setSenders(newJob);
+    cutoff.setSenders(newJob);
   }
 
   /** Drops the waiting input of a closed task, and states the final positions to its senders. */
@@ -224,7 +223,7 @@ final class ChainPorts implements ChainEnvironment {
 
   @Override
   public long postponeIdleDeadline(long deadlineMillis, long timeoutMillis) {
-    return watermark.postponeIdleDeadline(deadlineMillis, timeoutMillis);
+    return cutoff.postponeIdleDeadline(deadlineMillis, timeoutMillis);
   }
 
   @Override
@@ -244,7 +243,7 @@ final class ChainPorts implements ChainEnvironment {
 
   @Override
   public long requestIdleLimitMillis(long timeoutMillis) {
-    OptionalLong ageNanos = watermark.requestIdleLimitAgeNanos(timeoutMillis);
+    OptionalLong ageNanos = cutoff.requestIdleLimitAgeNanos(timeoutMillis);
     return ageNanos.isEmpty()
         ? 0
         : getCurrentTimeMillis() - TimeUnit.NANOSECONDS.toMillis(ageNanos.getAsLong());

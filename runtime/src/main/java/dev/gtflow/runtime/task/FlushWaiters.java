@@ -6,7 +6,7 @@ import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
-/** The flushes that wait for a chain's deferred work and calls. */
+/** The flushes that wait for a chain's unfinished work and calls. */
 final class FlushWaiters {
   private record Waiter(BooleanSupplier barrier, CompletableFuture<Void> done) {}
 
@@ -30,7 +30,7 @@ final class FlushWaiters {
     return waiters.getLast().done;
   }
 
-  /** Completes the waiters whose calls have ended. The chain must have no deferred work. */
+  /** Completes the waiters whose calls have ended. The chain must have no unfinished work. */
   void completeWaiters() {
     while (!waiters.isEmpty() && waiters.getFirst().barrier.getAsBoolean()) {
       waiters.removeFirst().done.complete(null);

@@ -59,7 +59,7 @@ public interface HostPort {
   /**
    * Delivers the input that the mailbox holds, and then returns the answers that arrive in time.
    */
-  CompletableFuture<List<WatermarkAges>> askSenders(List<GetWatermark> requests);
+  CompletableFuture<List<CutoffAges>> askSenders(List<GetCutoff> requests);
 
   /** Exports the chain's gauges until the task stops. */
   void addChainGauges(KeyedStore store, Supplier<List<RecordCount>> recordCounts);

@@ -48,7 +48,7 @@ public interface InputQueue {
    */
   void setProcessedListener(ObjIntConsumer<Bytes> listener);
 
-  /** Sets a check that each poll of the watermark awaits. False is an interruption of the input. */
+  /** Sets a check that each poll of the cutoff awaits. False is an interruption of the input. */
   default void setPathCheck(Supplier<CompletableFuture<Boolean>> check) {}
 
   /** States that no unprocessed or later record has an event time before {@code markMillis}. */

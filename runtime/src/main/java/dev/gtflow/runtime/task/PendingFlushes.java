@@ -25,7 +25,7 @@ final class PendingFlushes {
     CompletableFuture<Void> flushed =
         parts
             .findChain()
-            .map(ChainDriver::awaitDeferredWork)
+            .map(ChainDriver::awaitUnfinishedWork)
             .orElse(CompletableFuture.completedFuture(null))
             .thenCompose(ignored -> commits.flush())
             .thenCompose(ignored -> awaitAll(parts.getComponents(), TaskComponent::flush))

@@ -125,14 +125,14 @@ final class SourceQueue implements InputQueue {
   }
 
   /** Returns a time before which all input that producers had is processed. */
-  long getWatermarkNanos() {
+  long getCutoffNanos() {
     long nowNanos = clock.getAsLong();
     long unreportedNanos = Math.max(REPORT_LATENCY_NANOS, unreportedWaitNanos.getAsLong());
-    long watermarkNanos = Math.min(getProducerWaitStartNanos(nowNanos), nowNanos - unreportedNanos);
+    long cutoffNanos = Math.min(getProducerWaitStartNanos(nowNanos), nowNanos - unreportedNanos);
     for (QueuedBatch batch = head.next; batch != head; batch = batch.next) {
-      watermarkNanos = Math.min(watermarkNanos, batch.waitStartNanos);
+      cutoffNanos = Math.min(cutoffNanos, batch.waitStartNanos);
     }
-    return watermarkNanos;
+    return cutoffNanos;
   }
 
   /** Returns when queued input last waited for long without any progress, which may be now. */

@@ -88,7 +88,7 @@ public final class Task implements TaskContext, ChannelContext {
     epoch = new TaskEpoch(spec, services, host, loop, monitor, lifecycle);
     failures = new TaskFailureHandler(epoch, this::reportSuspension);
     queries = new TaskQueries(spec, loop, () -> getOpenChain().getQueryTarget());
-    ports = new ChainPorts(spec, services, this, new InputWatermark(this, epoch));
+    ports = new ChainPorts(spec, services, this, new InputCutoff(this, epoch));
     channels = ports.getChannels();
     closure = new TaskClosure(epoch, parts, ports);
     peers = new PeerRanges(epoch, parts, ports);
@@ -102,7 +102,7 @@ public final class Task implements TaskContext, ChannelContext {
       Consumer<TaskContext> componentInstaller, Optional<CompletableFuture<LoadedJob>> code) {
     loop.checkCurrentThread();
     channels.addParticipants(this, spec.plan().graph());
-    addComponent(ports.getWatermark());
+    addComponent(ports.getCutoff());
     componentInstaller.accept(this);
     CompletableFuture<Void> chainCreated = new CompletableFuture<>();
     code.ifPresentOrElse(
@@ -151,7 +151,7 @@ public final class Task implements TaskContext, ChannelContext {
   public void setPhase(TaskPhase newPhase) {
     loop.checkCurrentThread();
     if (!lifecycle.getPhase().isOpen()) {
-      ports.getWatermark().recordInterruption();
+      ports.getCutoff().recordInterruption();
     }
     lifecycle.setPhase(newPhase);
     drain = Optional.empty();
@@ -423,7 +423,7 @@ public final class Task implements TaskContext, ChannelContext {
   }
 
   private void startCommitting(Committer committer) {
-    ports.getWatermark().recordInterruption();
+    ports.getCutoff().recordInterruption();
     Runnable requestTick = () -> executeOnMainLoop(host::scheduleTick);
     lifecycle.finishRestore(
         new CommitScheduler(
@@ -450,7 +450,7 @@ public final class Task implements TaskContext, ChannelContext {
 
   private void processAndCommit(CommitScheduler commits) {
     if (commits.getOldestChangeNanos() != TaskMonitor.NO_CHANGE) {
-      ports.getWatermark().checkDelay(commits.getOldestChangeNanos());
+      ports.getCutoff().checkDelay(commits.getOldestChangeNanos());
     }
     peers.rerouteOutput();
     Optional<ChainDriver> chain = parts.findChain();

@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Finds out whether other nodes can pass HTTP requests to this one's relays. Main loop only. */
 final class EntryNodeMonitor {
-  /** Below the time for which a source task waits for a relay's watermark. */
+  /** Below the time for which a source task waits for a relay task's input cutoff. */
   private static final long PING_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
   @MessageType(id = 691, urgent = true)
@@ -87,7 +87,7 @@ final class EntryNodeMonitor {
       return CompletableFuture.completedFuture(new Status.Gone());
     }
     long silenceNanos = services.getMainLoop().nowNanos() - messenger.getLastReceiveNanos(address);
-    // A watermark trails by twice this delay.
+    // An input cutoff trails by twice this delay.
     if (address.equals(messenger.getLocalPeer())
         || (downMillis == null && silenceNanos < ProduceBatch.BLOCK_REPORT_DELAY.toNanos())) {
       return CompletableFuture.completedFuture(new Status.Reachable());

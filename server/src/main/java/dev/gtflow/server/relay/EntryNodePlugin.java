@@ -11,7 +11,7 @@ import dev.gtflow.runtime.task.TaskContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Makes the watermark of each relay task depend on its {@link EntryNodes}. */
+/** Makes the input cutoff of each relay task depend on its {@link EntryNodes}. */
 public final class EntryNodePlugin implements TaskPlugin {
   private final NodeServices services;
   private final EntryNodeMonitor monitor;
@@ -37,7 +37,7 @@ public final class EntryNodePlugin implements TaskPlugin {
     context.addParticipant("relay-entry-nodes", nodes);
     if (endpoints.hasIdleTimers()) {
       context.addComponent(nodes);
-      // A task has one watermark for all its sources.
+      // A task has one input cutoff for all its sources.
       context
           .getSourceQueue(endpoints.sources().get(0).name())
           .setPathCheck(() -> checkNodes(context, nodes));

@@ -6,8 +6,8 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class KeySamplerTest {
-  private final KeySampler sampler = new KeySampler();
+class HotKeySamplerTest {
+  private final HotKeySampler sampler = new HotKeySampler();
 
   @Test
   void namesHotKeysOnlyWhileTheyAreHot() {

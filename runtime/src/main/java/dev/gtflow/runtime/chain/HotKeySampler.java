@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** Estimates a task's most frequent keys from a sample of its latest records. */
-final class KeySampler {
+final class HotKeySampler {
   private static final int BATCHES_PER_SAMPLE = 32;
   private static final int SAMPLE_COUNT = 200;
   private static final int MAX_KEY_LENGTH = 64;

@@ -2,38 +2,38 @@ package dev.gtflow.runtime.host;
 
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.runtime.node.NodeServices;
-import dev.gtflow.runtime.task.GetWatermark;
-import dev.gtflow.runtime.task.InputWatermark;
-import dev.gtflow.runtime.task.WatermarkAges;
+import dev.gtflow.runtime.task.CutoffAges;
+import dev.gtflow.runtime.task.GetCutoff;
+import dev.gtflow.runtime.task.InputCutoff;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Lets a task ask its senders for their {@link InputWatermark}. Main loop only. */
-final class WatermarkService {
+/** Lets a task ask its senders for their {@link InputCutoff}. Main loop only. */
+final class CutoffService {
 
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private WatermarkService() {}
+  private CutoffService() {}
 
   static void serveRequests(NodeServices services, LocalTasks tasks) {
     services
         .messenger()
         .serve(
-            GetWatermark.class,
+            GetCutoff.class,
             Permission.NODE,
             (peer, request) ->
                 tasks.call(
                     request.sender(),
-                    InputWatermark.class,
-                    watermark -> watermark.answerReceiver(request.channelId())));
+                    InputCutoff.class,
+                    cutoff -> cutoff.answerReceiver(request.channelId())));
   }
 
   /** Returns the answers that arrive in time. It never fails. */
-  static CompletableFuture<List<WatermarkAges>> askSenders(
-      NodeServices services, List<GetWatermark> requests) {
-    List<WatermarkAges> answers = new ArrayList<>();
+  static CompletableFuture<List<CutoffAges>> askSenders(
+      NodeServices services, List<GetCutoff> requests) {
+    List<CutoffAges> answers = new ArrayList<>();
     CompletableFuture<?>[] calls =
         requests.stream()
             .flatMap(
@@ -43,7 +43,7 @@ final class WatermarkService {
                             owner ->
                                 services
                                     .messenger()
-                                    .call(owner, request, WatermarkAges.class, CALL_TIMEOUT_NANOS)
+                                    .call(owner, request, CutoffAges.class, CALL_TIMEOUT_NANOS)
                                     .thenAccept(answers::add)))
             .toArray(CompletableFuture<?>[]::new);
     return CompletableFuture.allOf(calls).handle((ignored, failure) -> List.copyOf(answers));

@@ -17,12 +17,12 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a time before which all input sent to the job has reached this task's stages, so that idle
- * timers can tell a silent key from one whose records wait. It polls the task's senders, and they
- * theirs, but only while an idle timer is due or an {@link InputInterruptions} asks. See
- * journal/timers.md. This time is unrelated to the marks of event time.
+ * Finds the cutoff, a time before which all input sent to the job has reached this task's stages,
+ * so that idle timers can tell a silent key from one whose records wait. It polls the task's
+ * senders, and they theirs, but only while an idle timer is due or an {@link InputInterruptions}
+ * asks. See journal/timers.md. This time is unrelated to the marks of event time.
  */
-public final class InputWatermark implements TaskComponent {
+public final class InputCutoff implements TaskComponent {
   private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Bounds the requests of a task with hundreds of senders. */
@@ -41,13 +41,13 @@ public final class InputWatermark implements TaskComponent {
   private static final long MIN_CLOCK_STEP_MILLIS = 1_000;
 
   /**
-   * @param watermarkNanos the input that producers could send before this time has been processed
+   * @param cutoffNanos the input that producers could send before this time has been processed
    * @param interruptionNanos the last time at which producers may have been unable to send
    */
-  private record Watermark(long watermarkNanos, long interruptionNanos) {
-    Watermark merge(long otherWatermarkNanos, long otherInterruptionNanos) {
-      return new Watermark(
-          Math.min(watermarkNanos, otherWatermarkNanos),
+  private record Cutoff(long cutoffNanos, long interruptionNanos) {
+    Cutoff merge(long otherCutoffNanos, long otherInterruptionNanos) {
+      return new Cutoff(
+          Math.min(cutoffNanos, otherCutoffNanos),
           Math.max(interruptionNanos, otherInterruptionNanos));
     }
   }
@@ -57,7 +57,7 @@ public final class InputWatermark implements TaskComponent {
     /** Returns whether input waits in the backlog of a reconfiguration. */
     boolean hasBacklog();
 
-    boolean hasDeferredWork();
+    boolean hasUnfinishedWork();
 
     List<OutboundChannel> getOutboundChannels();
 
@@ -74,14 +74,14 @@ public final class InputWatermark implements TaskComponent {
   private final HostPort host;
   private final TaskLoop loop;
   private final ClusterClock clock;
-  private List<GetWatermark> requests;
+  private List<GetCutoff> requests;
   private final List<SourceQueue> sourceQueues = new ArrayList<>();
 
-  /** For each outbound channel, the latest watermark whose output the receivers have processed. */
-  private final Map<Integer, Watermark> deliveredByChannel = new HashMap<>();
+  /** For each outbound channel, the latest cutoff whose output the receivers have processed. */
+  private final Map<Integer, Cutoff> deliveredByChannel = new HashMap<>();
 
   private final Set<Integer> awaitedChannelIds = new HashSet<>();
-  private @Nullable Watermark confirmed;
+  private @Nullable Cutoff confirmed;
   private CompletableFuture<Void> poll = CompletableFuture.completedFuture(null);
 
   /** Is empty in a relay task, until the restore ends, and once the chain is closed. */
@@ -92,19 +92,19 @@ public final class InputWatermark implements TaskComponent {
   private long interruptionNanos;
   private long nextPollNanos = Long.MIN_VALUE;
 
-  InputWatermark(LogOwner task, TaskEpoch epoch) {
+  InputCutoff(LogOwner task, TaskEpoch epoch) {
     this.task = task;
     lifecycle = epoch.lifecycle();
     spec = epoch.spec();
     host = epoch.host();
     loop = epoch.loop();
     clock = epoch.services().clock();
-    requests = GetWatermark.listRequests(spec, spec.job());
+    requests = GetCutoff.listRequests(spec, spec.job());
     clockOffsetMillis = clock.getOffsetMillis();
   }
 
   void setSenders(JobInfo job) {
-    requests = GetWatermark.listRequests(spec, job);
+    requests = GetCutoff.listRequests(spec, job);
   }
 
   void setChain(Chain restoredChain) {
@@ -156,26 +156,26 @@ public final class InputWatermark implements TaskComponent {
     pollIfDue();
     long graceMillis = Math.min(Math.max(timeoutMillis, MIN_GRACE_MILLIS), MAX_GRACE_MILLIS);
     return confirmed == null
-            || confirmed.watermarkNanos() - confirmed.interruptionNanos()
+            || confirmed.cutoffNanos() - confirmed.interruptionNanos()
                 < TimeUnit.MILLISECONDS.toNanos(graceMillis)
         ? OptionalLong.empty()
-        : OptionalLong.of(nowNanos() - confirmed.watermarkNanos());
+        : OptionalLong.of(nowNanos() - confirmed.cutoffNanos());
   }
 
   /** Waits for a poll, but not for the delivery of its output, which a backlog may delay. */
-  public CompletableFuture<WatermarkAges> answerReceiver(int channelId) {
+  public CompletableFuture<CutoffAges> answerReceiver(int channelId) {
     pollIfDue();
     return poll.thenApply(ignored -> getDeliveredAges(channelId));
   }
 
-  private WatermarkAges getDeliveredAges(int channelId) {
-    Watermark delivered =
-        channelId == GetWatermark.RELAY_CHANNEL_ID ? confirmed : deliveredByChannel.get(channelId);
+  private CutoffAges getDeliveredAges(int channelId) {
+    Cutoff delivered =
+        channelId == GetCutoff.RELAY_CHANNEL_ID ? confirmed : deliveredByChannel.get(channelId);
     // An interruption that lasts until now permits no deadline.
     return delivered == null || !task.isProcessing()
-        ? new WatermarkAges(0, 0)
-        : new WatermarkAges(
-            nowNanos() - delivered.watermarkNanos(), nowNanos() - delivered.interruptionNanos());
+        ? new CutoffAges(0, 0)
+        : new CutoffAges(
+            nowNanos() - delivered.cutoffNanos(), nowNanos() - delivered.interruptionNanos());
   }
 
   /** Keys had no chance to send in the time that a step of the clock skips. */
@@ -194,7 +194,7 @@ public final class InputWatermark implements TaskComponent {
       return;
     }
     nextPollNanos = startNanos + getPollIntervalNanos();
-    List<GetWatermark> senders = requests;
+    List<GetCutoff> senders = requests;
     // A task that is cut off or superseded gets no input, although its keys may be active.
     poll =
         task.confirmOwnership()
@@ -203,7 +203,7 @@ public final class InputWatermark implements TaskComponent {
             .thenAccept(answers -> finishPoll(startNanos, senders.size(), answers));
   }
 
-  private void finishPoll(long startNanos, int senderCount, List<WatermarkAges> answers) {
+  private void finishPoll(long startNanos, int senderCount, List<CutoffAges> answers) {
     checkDelay(startNanos);
     checkClockStep();
     boolean isReconfiguring =
@@ -211,43 +211,43 @@ public final class InputWatermark implements TaskComponent {
     if (answers.size() < senderCount || isReconfiguring) {
       recordInterruption();
     }
-    Watermark watermark = new Watermark(startNanos, interruptionNanos);
-    for (WatermarkAges ages : answers) {
-      watermark =
-          watermark.merge(
-              startNanos - ages.watermarkAgeNanos(), nowNanos() - ages.interruptionAgeNanos());
+    Cutoff cutoff = new Cutoff(startNanos, interruptionNanos);
+    for (CutoffAges ages : answers) {
+      cutoff =
+          cutoff.merge(
+              startNanos - ages.cutoffAgeNanos(), nowNanos() - ages.interruptionAgeNanos());
     }
     for (SourceQueue queue : sourceQueues) {
-      watermark = watermark.merge(queue.getWatermarkNanos(), queue.getLastStallEndNanos());
+      cutoff = cutoff.merge(queue.getCutoffNanos(), queue.getLastStallEndNanos());
     }
-    confirmed = watermark;
+    confirmed = cutoff;
     if (interruptions.isPresent()) {
       long nowMillis = clock.getTimeMillis();
       interruptions
           .get()
           .recordPoll(
-              nowMillis - TimeUnit.NANOSECONDS.toMillis(nowNanos() - watermark.interruptionNanos()),
-              nowMillis - TimeUnit.NANOSECONDS.toMillis(nowNanos() - watermark.watermarkNanos()),
+              nowMillis - TimeUnit.NANOSECONDS.toMillis(nowNanos() - cutoff.interruptionNanos()),
+              nowMillis - TimeUnit.NANOSECONDS.toMillis(nowNanos() - cutoff.cutoffNanos()),
               nowMillis);
     }
 
-    if (chain.isPresent() && !chain.get().hasDeferredWork()) {
+    if (chain.isPresent() && !chain.get().hasUnfinishedWork()) {
       for (OutboundChannel channel : chain.get().getOutboundChannels()) {
-        awaitDelivery(channel, limitByTimers(watermark, chain.get(), channel));
+        awaitDelivery(channel, limitByTimers(cutoff, chain.get(), channel));
       }
     }
   }
 
   /** What an overdue timer has yet to emit is waiting input for the channel's receivers. */
-  private Watermark limitByTimers(Watermark watermark, Chain stages, OutboundChannel channel) {
+  private Cutoff limitByTimers(Cutoff cutoff, Chain stages, OutboundChannel channel) {
     String stageName = spec.plan().graph().channels().get(channel.getDescriptor().id()).fromStage();
     long nowMillis = clock.getTimeMillis();
     long timerMillis = Math.max(0, stages.getEarliestOutputMillis(stageName));
     long overdueNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(0, nowMillis - timerMillis + 1));
-    return watermark.merge(nowNanos() - overdueNanos, watermark.interruptionNanos());
+    return cutoff.merge(nowNanos() - overdueNanos, cutoff.interruptionNanos());
   }
 
-  private void awaitDelivery(OutboundChannel channel, Watermark watermark) {
+  private void awaitDelivery(OutboundChannel channel, Cutoff cutoff) {
     int channelId = channel.getDescriptor().id();
     if (awaitedChannelIds.add(channelId)) {
       channel
@@ -255,7 +255,7 @@ public final class InputWatermark implements TaskComponent {
           .thenRun(
               () -> {
                 awaitedChannelIds.remove(channelId);
-                deliveredByChannel.put(channelId, watermark);
+                deliveredByChannel.put(channelId, cutoff);
               });
     }
   }
