@@ -80,7 +80,7 @@ enum Feature {
   QUERY_PAGE_LOAD("runtime.run.read.BackgroundReads#loadMissedPages"),
   BOTTLENECK("server.status.BottleneckFinder#createBottleneck"),
   WORKER_REMOVAL("server.Node#leaveCluster"),
-  BROADCAST_TABLE("runtime.chain.MarkTracker#storeRow");
+  BROADCAST_TABLE("runtime.chain.BroadcastRows#storeRow");
 
   /** Features that some run of a large batch must reach together. */
   static final List<Set<Feature>> COMBINATIONS =

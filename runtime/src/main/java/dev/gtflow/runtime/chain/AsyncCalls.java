@@ -137,7 +137,9 @@ final class AsyncCalls implements AsyncOperator.Scheduler, Bounded {
   /** The calls up to this one may have been read from state, so their causes are of any age. */
   private long lastLoadedSequence;
 
+  /** See {@link #raiseCauseMillis}. */
   private long nextCauseMillis;
+
   private long recordBytes;
   private long heldResultBytes;
   private boolean isLoaded;

@@ -41,7 +41,8 @@ record ChannelWriters(
   CheckedEmitter createWriter(
       ChannelPlan outbound, Codec<Object> codec, ChainOutput output, Receivers receivers) {
     Channel channel = outbound.channel();
-    // A receiver without a key checks the key of a later stage, so it must know the exceptions.
+    // A receiver without a key checks the key of a later stage when it routes the event. It must
+    // skip that check for an event whose key an upgrade has changed, so those are tagged.
     BooleanSupplier isRegrouped =
         outbound.routing() == Routing.FORWARD && channel.type().isComplete()
             ? invocation::isKeyObsolete

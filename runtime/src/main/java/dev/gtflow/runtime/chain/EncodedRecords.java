@@ -52,6 +52,7 @@ public final class EncodedRecords implements RecordInspector {
               keyEncoder);
       return Partitioner.computeRoutingHash(key.getArray(), key.getOffset(), key.getLength());
     } catch (Exception e) {
+      // Any receiver fails on this record in the same way, so it may go to any.
       return 0;
     }
   }

@@ -23,7 +23,7 @@ public record EventTimeEntry(
     MARK,
     /** The time before which a stage may have emitted results. */
     FINAL_TIME,
-    /** A version of a row of a stage's broadcast table. */
+    /** A version of a row of a stage's broadcast table. Only earlier releases wrote these. */
     ROW
   }
 

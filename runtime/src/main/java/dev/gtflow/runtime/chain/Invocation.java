@@ -18,7 +18,11 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** What the stages of a chain share while one input record, timer or resumption passes through. */
+/**
+ * What the stages of a chain share while one input record, timer or resumption passes through. The
+ * first keyed stage on the call stack makes its key the active key, and later stages use the same
+ * one. One instance with plain fields serves all invocations, so that a record allocates nothing.
+ */
 final class Invocation {
   private static final int STEPS_PER_YIELD = 256;
   private static final String SELECTOR_RULE =

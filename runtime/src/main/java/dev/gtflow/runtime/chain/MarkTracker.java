@@ -5,9 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Partitioner;
-import dev.gtflow.api.internal.eventtime.BroadcastJoinOperator;
 import dev.gtflow.api.internal.eventtime.Event;
-import dev.gtflow.api.internal.eventtime.EventTimers;
 import dev.gtflow.api.internal.eventtime.ProgressOperator;
 import dev.gtflow.api.internal.graph.Channel;
 import dev.gtflow.api.internal.graph.Stage;
@@ -38,8 +36,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves marks through one task. A stage's input is complete before the least mark of its senders.
- * It passes that time on once its timers have emitted everything before it. Marks are ordinary
- * records of their channels, and are checkpointed with the task's state. See journal/event-time.md.
+ * It passes that time on once its timers have emitted everything before it. Marks, which the field
+ * also calls watermarks, are ordinary records of their channels, and are checkpointed with the
+ * task's state. See journal/event-time.md.
  */
 final class MarkTracker {
 
@@ -162,7 +161,7 @@ final class MarkTracker {
     vertex.marksByChannel.add(marks);
     Emitter<Object> events =
         Routing.of(plan.graph(), channel) == Routing.BROADCAST
-            ? row -> storeRow(vertex, (Event<?>) row)
+            ? createRowInput(vertex)
             : stageInputFactory.get();
     return record -> {
       loadState();
@@ -337,13 +336,17 @@ final class MarkTracker {
     }
     isLoaded = true;
     loadTimes();
-    vertices.values().forEach(this::updateTableKeys);
+    for (MarkVertex vertex : vertices.values()) {
+      if (vertex.stage.kind() == StageKind.BROADCAST_JOIN) {
+        createRows(vertex).updateKeys();
+      }
+    }
     loadEntries(kind -> kind == Kind.ROW);
     for (MarkVertex vertex : vertices.values()) {
       if (vertex.findOperator() instanceof ProgressOperator<?> operator) {
         // Not every upgrade drains, and the next one may add a producer again.
         for (boolean hasMoreKeys = true; hasMoreKeys; ) {
-          hasMoreKeys = vertex.getRunner().updateRestoredKeys();
+          hasMoreKeys = vertex.getRunner().getKeyUpdater().updateKeys();
         }
         for (String producer : operator.getProducers()) {
           byte[] key = requireNonNull(job.getCode(vertex.stage.name()).keyCodec()).encode(producer);
@@ -373,7 +376,8 @@ final class MarkTracker {
     }
     if (entry.kind() == Kind.ROW) {
       // Earlier releases kept the rows of broadcast tables in these entries.
-      restoreRow(vertex, (Event<?>) getRowCodec(vertex).decode(entry.row(), 0, entry.row().length));
+      Codec<Object> codec = job.getCode(vertex.stage.name()).inputCodecs().get(1);
+      createRows(vertex).restoreRow((Event<?>) codec.decode(entry.row(), 0, entry.row().length));
       return false;
     }
     vertex.storedFinalMillis.accept(value);
@@ -465,37 +469,13 @@ final class MarkTracker {
     };
   }
 
-  private void storeRow(MarkVertex vertex, Event<?> version) {
-    Runnable addRow =
-        () -> {
-          EventTimers.requireIncompleteTime(vertex.getRunner(), version);
-          addRow(vertex, version);
-        };
-    vertex.getRunner().tryProcessRow(version, addRow, rangeIndex == 0);
+  private Emitter<Object> createRowInput(MarkVertex vertex) {
+    BroadcastRows rows = createRows(vertex);
+    return row -> rows.storeRow((Event<?>) row);
   }
 
-  /** An upgrade may have changed the key selector of a broadcast table. */
-  private void updateTableKeys(MarkVertex vertex) {
-    if (vertex.findOperator() instanceof BroadcastJoinOperator<?, ?, ?, ?, ?> join
-        && !vertex.getRunner().getUpdatePass().isComplete()) {
-      join.removeRekeyedRows().forEach(version -> restoreRow(vertex, version));
-      vertex.getRunner().getUpdatePass().markComplete();
-    }
-  }
-
-  /** The present key selector may fail on a stored row. */
-  private void restoreRow(MarkVertex vertex, Event<?> version) {
-    vertex.getRunner().tryProcessRow(version, () -> addRow(vertex, version), rangeIndex == 0);
-  }
-
-  @SuppressWarnings("unchecked") // The version comes from the codec of the stage's second input.
-  private static void addRow(MarkVertex vertex, Event<?> version) {
-    ((BroadcastJoinOperator<?, ?, Object, ?, ?>) vertex.getRunner().getOperator())
-        .addRow((Event<Object>) version);
-  }
-
-  private Codec<Object> getRowCodec(MarkVertex vertex) {
-    return job.getCode(vertex.stage.name()).inputCodecs().get(1);
+  private BroadcastRows createRows(MarkVertex vertex) {
+    return new BroadcastRows(vertex.getRunner(), /* emitsDeadLetters= */ rangeIndex == 0);
   }
 
   private void writeMarkEntry(String subject, int sender, @Nullable Long value) {

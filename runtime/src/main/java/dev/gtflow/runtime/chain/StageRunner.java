@@ -7,7 +7,6 @@ import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.graph.StateSpec;
 import dev.gtflow.api.internal.operator.InternalStates;
 import dev.gtflow.api.internal.operator.OperatorCallbacks;
-import dev.gtflow.api.internal.operator.RestoreHandler;
 import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.api.internal.operator.VersionTable;
 import dev.gtflow.api.internal.plan.StageCode;
@@ -25,8 +24,6 @@ import dev.gtflow.api.state.OrderedMapState;
 import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.runtime.state.CountColumn;
-import dev.gtflow.runtime.state.KeyScan;
-import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.TimerColumn;
 import java.lang.invoke.MethodHandles;
 import java.time.Duration;
@@ -46,7 +43,6 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
       new ClassCopier<>(MethodHandles.lookup(), StageInput.class);
   private static final ClassCopier<OneInputOperator<Object>> ADAPTERS =
       new ClassCopier<>(MethodHandles.lookup(), TwoInputAdapter.class);
-  private static final int KEYS_PER_UPDATE_STEP = 256;
 
   private final Stage stage;
   private final StageCode code;
@@ -67,15 +63,8 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
   private final @Nullable TimerColumn eventTimers;
 
   private long eventTimeMillis = Long.MIN_VALUE;
-  private final @Nullable RestoreHandler restoreHandler;
-
-  /** The handler's pass over the keys. */
-  private @Nullable KeyScan updateScan;
-
   private final UpdatePass updatePass;
-
-  private boolean isUpdateComplete;
-  private long unvisitedKeyCount;
+  private final KeyUpdater keyUpdater;
 
   StageRunner(
       Stage stage,
@@ -113,14 +102,14 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
     } catch (Exception | Error e) {
       throw invocation.recordFailure(stage.name(), "(none, in its factory)", e);
     }
-    restoreHandler =
-        operator instanceof RestoreHandler restorer && restorer.mayNeedUpdates() ? restorer : null;
+
     updatePass =
         new UpdatePass(
             invocation.store,
             StateNames.ofState(stage, "#update-pass"),
             environment.getDeploymentId(),
             invocation.hashRange);
+    keyUpdater = new KeyUpdater(operator, updatePass, invocation.store, this::runCallback);
     if (operator instanceof StateEditHandler handler) {
       invocation.store.setEditHandler(stage.name(), handler);
     }
@@ -167,6 +156,10 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
     return updatePass;
   }
 
+  KeyUpdater getKeyUpdater() {
+    return keyUpdater;
+  }
+
   StageTimers getTimers() {
     return timers;
   }
@@ -187,7 +180,7 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
   }
 
   boolean hasResumptions() {
-    return hasRestoreUpdates()
+    return !keyUpdater.isComplete()
         || (resumptions != null && resumptions.getNextDeadline() != Long.MAX_VALUE);
   }
 
@@ -227,51 +220,8 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
     return keys;
   }
 
-  /** Passes some keys to the operator's {@link RestoreHandler}, and returns whether more remain. */
-  boolean updateRestoredKeys() {
-    if (!hasRestoreUpdates()) {
-      return false;
-    }
-    if (updateScan == null) {
-      isUpdateComplete = updatePass.isComplete();
-      if (isUpdateComplete) {
-        return false;
-      }
-      updateScan = new KeyScan(invocation.store);
-      unvisitedKeyCount = invocation.store.getKeyCount();
-    }
-    unvisitedKeyCount -= KEYS_PER_UPDATE_STEP;
-    RestoreHandler handler = Objects.requireNonNull(restoreHandler);
-    KeyedStore store = invocation.store;
-    for (int count = 0; count < KEYS_PER_UPDATE_STEP; count++) {
-      isUpdateComplete = !updateScan.trySelectNextKey();
-      if (isUpdateComplete) {
-        updatePass.markComplete();
-        return false;
-      }
-      byte[] key = store.copyCurrentKey();
-      if (handler.needsUpdate(key)) {
-        store.selectKey(key, 0, key.length);
-        runCallback(handler::updateRestoredKey);
-      }
-    }
-    return true;
-  }
-
-  /** Estimates the keys that {@link #updateRestoredKeys} has yet to visit; 0 only at its end. */
-  long countPendingUpdates() {
-    if (!hasRestoreUpdates()) {
-      return 0;
-    }
-    return Math.max(1, updateScan == null ? invocation.store.getKeyCount() : unvisitedKeyCount);
-  }
-
-  private boolean hasRestoreUpdates() {
-    return restoreHandler != null && !isUpdateComplete;
-  }
-
   boolean tryResume() {
-    if (updateRestoredKeys()) {
+    if (keyUpdater.updateKeys()) {
       return true;
     }
     boolean isDue =
@@ -469,13 +419,12 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
   }
 
   /**
-   * Runs {@code action} for a row of a broadcast table, and returns false if that is a dead letter.
-   * Every task gets the row, so only one {@code emitsDeadLetter}.
+   * Runs {@code action} for a row of a broadcast table, whose exception becomes a dead letter if
+   * the stage has those. Every task gets the row, so only one {@code emitsDeadLetter}.
    */
-  boolean tryProcessRow(Object row, Runnable action, boolean emitsDeadLetter) {
+  void processRow(Object row, Runnable action, boolean emitsDeadLetter) {
     try {
       action.run();
-      return true;
     } catch (Exception | Error e) {
       if (guard == null || !(e instanceof Exception failure)) {
         throw invocation.recordFailure(stage.name(), row, e);
@@ -483,7 +432,6 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
       if (emitsDeadLetter) {
         guard.emitUnkeyedDeadLetter(invocation, failure, code.inputCodecs().get(1), row);
       }
-      return false;
     }
   }
 

@@ -97,8 +97,9 @@ public final class Checkpointer implements Committer {
   /** Writes one whole snapshot pass, which supersedes all that the log holds. */
   public CompletableFuture<Void> writeSnapshot() {
     requestSnapshot();
-    // A trim travels with the next append. Before that, a restore would convert the partial import
-    // of an earlier release, and ignore this one.
+    // A trim becomes durable only with the next append, so a log with earlier entries needs one
+    // more. Otherwise a restore would convert an earlier release's partial import in those entries,
+    // and ignore this snapshot.
     return log.getFirstIndex() == log.getEndIndex()
         ? finishSnapshotPass()
         : finishSnapshotPass().thenCompose(passed -> finishSnapshotPass());

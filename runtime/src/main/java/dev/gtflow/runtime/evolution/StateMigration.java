@@ -245,7 +245,10 @@ public final class StateMigration {
     return true;
   }
 
-  /** A section holds all changes in one array, so it must not wait for the end of a large key. */
+  /**
+   * Drops the target's record of its changes, since a snapshot will hold them. That record is one
+   * array, so it must also be dropped in the middle of a large key.
+   */
   private void discardChanges() {
     target.getLog().discardChanges();
   }

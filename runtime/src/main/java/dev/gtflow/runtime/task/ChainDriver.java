@@ -37,7 +37,10 @@ public final class ChainDriver implements TaskComponent {
 
   private static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** A slice ends with a wait for its last reads, so it lasts this many such waits. */
+  /**
+   * A slice ends by waiting for the state of its {@link DeferredRecords}. It lasts this many times
+   * as long as that wait, which so takes a small part of the time.
+   */
   private static final int SLICE_TO_DRAIN_RATIO = 8;
 
   private static final long MAX_TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
@@ -81,7 +84,7 @@ public final class ChainDriver implements TaskComponent {
 
   private final FlushWaiters flushWaiters;
 
-  /** During a reconfiguration, the start of its first time slice. */
+  /** The start of the latest time slice or, during a reconfiguration, of the first one in it. */
   private long lastOpenNanos;
 
   private boolean wasOpen = true;
@@ -173,6 +176,7 @@ public final class ChainDriver implements TaskComponent {
         .toList();
   }
 
+  /** Counts what a drain waits for: keys that this code must still update, and pending calls. */
   long countPendingUpdates() {
     return chain.countPendingUpdates()
         + (loop.nowNanos() - lastOpenNanos < MAX_CALL_DRAIN_NANOS
@@ -220,7 +224,7 @@ public final class ChainDriver implements TaskComponent {
     deferredRecords.ifPresent(records -> records.begin(loop::nowNanos));
     runTimeSlice();
     if (deferredRecords.isPresent() && deferredRecords.get().end()) {
-      // They may have set timers, or have held up other work.
+      // The deferred records may have set timers, or have held up other work.
       scheduleContinuation();
     }
     if (store.getLog().getCheck().runStep()) {

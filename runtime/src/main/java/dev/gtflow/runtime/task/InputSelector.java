@@ -153,8 +153,8 @@ final class InputSelector {
   }
 
   /**
-   * A repartitioning may have fused a channel that has a backlog. Other inputs and callbacks may
-   * feed it.
+   * Lists the channels with a backlog that a repartitioning has fused, upstream first. Any input or
+   * callback before such a channel would pass new records to its stage ahead of the backlog.
    */
   private List<Integer> listFusedBacklogs() {
     List<String> stageNames = plan.getStageNames();
@@ -210,9 +210,10 @@ final class InputSelector {
   }
 
   /**
-   * Stops at the first record whose key is not this partition's. A sender marks a dead letter by
-   * that route, which a new task could not recognize. It changes no state, so it need not wait. The
-   * same holds for a record from a key's second sender, since the backlog has no senders.
+   * Returns the length of the records before the first one that must become a dead letter. That is
+   * a record whose key is not this task's, which is how a sender rejects it, or one from a key's
+   * second sender. The backlog stores neither the route nor the sender, so a new task would accept
+   * it. Since it changes no state, the caller may process it ahead of the backlog.
    */
   private int countCarriableBytes(ChannelPlan channel, Bytes batch) {
     KeySenders senders = keySendersByChannelId.get(channel.id());

@@ -35,7 +35,7 @@ final class TaskClosure {
     FINAL
   }
 
-  /** A flush only shortens the pause, so a change does not wait longer for it. */
+  /** A snapshot only shortens the children's import, so a change waits no longer for it. */
   private static final long MAX_TRIM_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final TaskEpoch epoch;
@@ -84,7 +84,7 @@ final class TaskClosure {
             });
   }
 
-  /** Children apply the whole tail while their keys pause, so the running parent flushes it. */
+  /** Children replay the log after the last snapshot while their keys pause, so this writes one. */
   private void trimLog() {
     Runnable report = () -> epoch.reportMilestone(Milestone.TRIMMED);
     Optional<Checkpointer> checkpointer =
