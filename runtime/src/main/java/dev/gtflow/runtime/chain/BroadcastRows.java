@@ -1,6 +1,5 @@
 package dev.gtflow.runtime.chain;
 
-
 import dev.gtflow.api.internal.eventtime.BroadcastJoinOperator;
 import dev.gtflow.api.internal.eventtime.Event;
 import dev.gtflow.api.internal.eventtime.EventTimers;

@@ -8,8 +8,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Applies an administrator's replacement of one key's state, between two invocations. */
-record KeyEditor(TaskSpec spec, TaskFailureHandler failures) {
+final class KeyEditor {
   private static final Logger LOG = LoggerFactory.getLogger(KeyEditor.class);
+
+  private final TaskSpec spec;
+  private final TaskFailureHandler failures;
+
+  KeyEditor(TaskSpec spec, TaskFailureHandler failures) {
+    this.spec = spec;
+    this.failures = failures;
+  }
 
   /** Returns the new image, which no checkpoint holds yet. */
   KeyImage.Response replaceState(ChainDriver chain, KeyImage.Request request) {
