@@ -79,6 +79,11 @@ public final class Decoder {
   public long readUnsigned() {
     // One load covers up to 56 bits, since a loop would mispredict the length.
     long word = position <= array.length - Long.BYTES ? Words.getWord(array, position) : -1;
+    // Where this branch is predicted, the next value's position does not wait for the load.
+    if ((word & 0x80) == 0) {
+      consumeBytes(1);
+      return word & 0x7F;
+    }
     long lastBytes = ~word & Words.HIGH_BITS;
     if (lastBytes == 0) {
       return readUnsignedByBytes();
