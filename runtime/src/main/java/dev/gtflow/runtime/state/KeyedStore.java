@@ -42,6 +42,7 @@ public final class KeyedStore {
 
   final MemoryAccount account;
   final StringCache strings;
+  final RowTexts texts = new RowTexts(this);
   final KeyCache cache;
   final UncommittedChanges changes;
 

@@ -8,7 +8,7 @@ abstract class RowConverter<T> {
   final RowTexts texts;
 
   RowConverter(KeyedStore store) {
-    texts = new RowTexts(store);
+    texts = store.texts;
   }
 
   abstract T readValue(long[] words, int offset);

@@ -26,7 +26,7 @@ final class RowTexts {
   private final KeyedStore store;
   private final byte[] buffer = new byte[WORD_COUNT * Long.BYTES];
 
-  /** The last string that was read, which an update of its record usually writes back. */
+  /** The store's last string that was read, which a record's later states often read or write. */
   private String lastString = "";
 
   private long lastFirstWord;
@@ -41,6 +41,9 @@ final class RowTexts {
     if (second == KEY_MARK) {
       String key = store.findStringKey();
       return key != null ? key : readText(words, offset).toString();
+    }
+    if (second == lastSecondWord && words[offset] == lastFirstWord) {
+      return lastString;
     }
     // A key table stores the length plus 1.
     lastString = store.strings.getString(words[offset], second + (1L << LENGTH_SHIFT));
