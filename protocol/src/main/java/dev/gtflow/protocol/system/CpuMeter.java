@@ -47,8 +47,8 @@ final class CpuMeter {
     BitSet allowedCores = readAllowedCores();
     List<String[]> cores =
         readLines("proc/stat").stream()
-            .filter(line -> line.matches("cpu[0-9]+ .*"))
-            .map(line -> line.split(" +", -1))
+            .filter(line -> line.startsWith("cpu") && !line.startsWith("cpu "))
+            .map(line -> line.split(" ", -1))
             .toList();
     List<String[]> ownCores =
         cores.stream()
