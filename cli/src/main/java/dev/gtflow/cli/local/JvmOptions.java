@@ -101,7 +101,7 @@ final class JvmOptions {
   }
 
   /** Returns the options in an argument file that {@code gtflow node} also uses. */
-  private static List<String> readOptions(String fileName) {
+  static List<String> readOptions(String fileName) {
     try (InputStream file = requireNonNull(JvmOptions.class.getResourceAsStream(fileName))) {
       return new String(file.readAllBytes(), StandardCharsets.UTF_8)
           .lines()
