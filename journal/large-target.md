@@ -142,3 +142,8 @@ The question: do the routine and the billion case hold on real disks and sockets
 4. Other gateways wait behind a reconnected one's backlog (p99 14.5 s).
 5. The benchmark's eviction does not keep the page cache within the limit during a repair or restart. Run the routine case for ten minutes on an idle machine, and then the `cluster` preset.
 6. Deferral in jobs with event time, in callbacks, and for later fused stages.
+
+## 64 servers
+
+The question: does one job with 20 billion remembered events hold 3 million events/s on 64 servers of two cores and 1 GiB, with automatic partitions, relayed control traffic and stripes, and how long do a lost server, an added one and a restart of all stall it?
+One machine cannot hold 64 such heaps and 1 TB of disk. Beside it, the three-machine cases run again with a profiler, to explain their stalls.
