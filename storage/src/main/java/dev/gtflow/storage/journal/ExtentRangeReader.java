@@ -39,7 +39,7 @@ public final class ExtentRangeReader {
   private static final long CACHED_READ_NANOS = TimeUnit.MICROSECONDS.toNanos(30);
 
   /** Longer reads are read-ahead, which must not delay a blocked task or count as slow. */
-  private static final int MAX_PAGE_BYTES = 32 << 10;
+  public static final int MAX_PAGE_BYTES = 32 << 10;
 
   /** One read in a hundred that takes milliseconds makes the mean exceed a cached read. */
   private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);

@@ -37,6 +37,10 @@ import org.jspecify.annotations.Nullable;
 final class StripedRangeReader implements RangeReader {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int HEDGE_TICK_COUNT = 3;
+
+  /** Read-ahead of a coded log outwaits a collector's pause, since its hedge reads megabytes. */
+  private static final int BULK_HEDGE_TICK_COUNT = 20;
+
   private static final long SLOW_MEMBER_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long STALL_REPORT_NANOS = TimeUnit.SECONDS.toNanos(6);
@@ -70,6 +74,11 @@ final class StripedRangeReader implements RangeReader {
 
     boolean isRebuilding;
 
+    /** The bytes that a rebuild reads beyond those of a direct read. */
+    long extraRebuildBytes;
+
+    boolean isCodedBulk;
+
     volatile @Nullable Bytes result;
 
     Part(Request request, int rangeIndex, EntryRange range) {
@@ -81,13 +90,16 @@ final class StripedRangeReader implements RangeReader {
 
   private record DirectRead(Part part, int memberIndex, ShardRange range) {}
 
-  private record Deadline(Request request, long tick) {}
+  private record Deadline(Request request, long startTick) {}
 
   private final LogContext context;
   private final ExtentRangeReader localReader;
   private final DirectRangeReader directReader;
   private final Function<LogId, List<Segment>> segmentLists;
   private final Deque<Deadline> deadlines = new ArrayDeque<>();
+  private final List<Deadline> overdueDeadlines = new ArrayList<>();
+  private final HedgeBudget hedgeBudget = new HedgeBudget();
+  private final RebuildQueue rebuildQueue = new RebuildQueue();
   private final Map<String, Long> slowEndNanosByNode = new HashMap<>();
   private final Map<LogId, Long> stallEndNanosByLog = new HashMap<>();
   private final Counter rebuildCounter;
@@ -130,10 +142,10 @@ final class StripedRangeReader implements RangeReader {
     request.missingCount = request.parts.size();
     readsByMember.forEach(this::readDirectly);
     indirect.forEach(part -> rebuildPart(part, isVerified));
-    if (deadlines.isEmpty()) {
+    if (deadlines.isEmpty() && overdueDeadlines.isEmpty()) {
       context.loop().schedule(TICK_NANOS, this::handleTick);
     }
-    deadlines.add(new Deadline(request, tick + HEDGE_TICK_COUNT));
+    deadlines.add(new Deadline(request, tick));
   }
 
   @Override
@@ -182,7 +194,14 @@ final class StripedRangeReader implements RangeReader {
       int memberIndex =
           code.computePartCount() == 1 ? selectCopy(segment, range.index()) : offset / shardLength;
       Member member = segment.members().get(memberIndex);
-      if (isResponsive(member)) {
+      part.extraRebuildBytes = (code.computePartCount() - 1L) * length;
+      part.isCodedBulk =
+          code.computePartCount() > 1 && range.length() > ExtentRangeReader.MAX_PAGE_BYTES;
+      hedgeBudget.recordRead(length);
+      if (context.selector().isAvailable(member)
+          && (part.isCodedBulk
+              || !isSlow(member)
+              || !hedgeBudget.tryStartHedge(part.extraRebuildBytes))) {
         part.askedMember = member;
         ShardRange inShard =
             new ShardRange(segment.id(), range.index(), offset % shardLength, length);
@@ -259,20 +278,37 @@ final class StripedRangeReader implements RangeReader {
   // Time is counted in ticks, so that a pause of this process is not blamed on the members.
   private void handleTick() {
     tick++;
-    while (!deadlines.isEmpty() && deadlines.element().tick() <= tick) {
-      for (Part part : deadlines.remove().request().parts) {
-        if (part.askedMember != null && !part.isRebuilding && part.result == null) {
-          slowEndNanosByNode.put(
-              part.askedMember.nodeId(), context.loop().nowNanos() + SLOW_MEMBER_NANOS);
-          if (isLocal(part.askedMember)) {
-            directReader.markDiskSlow();
-          }
-          failOver(part);
+    hedgeBudget.recordTick();
+    while (!deadlines.isEmpty() && deadlines.element().startTick() + HEDGE_TICK_COUNT <= tick) {
+      overdueDeadlines.add(deadlines.remove());
+    }
+    for (Deadline deadline : overdueDeadlines) {
+      for (Part part : deadline.request().parts) {
+        if (isAwaitingMember(part)
+            && (!part.isCodedBulk || deadline.startTick() + BULK_HEDGE_TICK_COUNT <= tick)) {
+          hedgePart(part, Objects.requireNonNull(part.askedMember));
         }
       }
     }
-    if (!deadlines.isEmpty()) {
+    overdueDeadlines.removeIf(
+        deadline -> deadline.request().parts.stream().noneMatch(this::isAwaitingMember));
+    if (!deadlines.isEmpty() || !overdueDeadlines.isEmpty()) {
       context.loop().schedule(TICK_NANOS, this::handleTick);
+    }
+  }
+
+  private boolean isAwaitingMember(Part part) {
+    return part.askedMember != null && !part.isRebuilding && part.result == null;
+  }
+
+  private void hedgePart(Part part, Member member) {
+    slowEndNanosByNode.put(member.nodeId(), context.loop().nowNanos() + SLOW_MEMBER_NANOS);
+    if (isLocal(member)) {
+      directReader.markDiskSlow();
+    }
+    if (!context.selector().isAvailable(member)
+        || hedgeBudget.tryStartHedge(part.extraRebuildBytes)) {
+      failOver(part);
     }
   }
 
@@ -285,13 +321,22 @@ final class StripedRangeReader implements RangeReader {
 
   /** Repeats until the part is read, each time with the present segment list. */
   private void rebuildPart(Part part, boolean isVerified) {
+    rebuildQueue.addRebuild(
+        part.isCodedBulk,
+        isVerified ? part.range.entryLength() : part.range.length() + part.extraRebuildBytes,
+        onEnd -> startRebuild(part, isVerified, onEnd));
+  }
+
+  private void startRebuild(Part part, boolean isVerified, Runnable onEnd) {
     if (part.result != null || part.request.isCancelled.getAsBoolean()) {
+      onEnd.run();
       return;
     }
     EntryRange range = part.range;
     Segment segment = findSegment(range);
     if (segment == null) {
       scheduleRetry(part, isVerified);
+      onEnd.run();
       return;
     }
     rebuildCounter.increment();
@@ -306,7 +351,10 @@ final class StripedRangeReader implements RangeReader {
           range.index(),
           range.index() + 1,
           range.entryLength(),
-          entries -> handleEntries(part, isVerified, entries, range.offset()));
+          entries -> {
+            handleEntries(part, isVerified, entries, range.offset());
+            onEnd.run();
+          });
       return;
     }
     // The code works on each byte column alone, so equal ranges of the shards form a stripe too.
@@ -317,7 +365,10 @@ final class StripedRangeReader implements RangeReader {
         new ShardRange(segment.id(), range.index(), shardOffset, length),
         code.computePartCount() * length,
         member -> isSlow(member) || member.equals(part.askedMember),
-        stripes -> handleEntries(part, false, stripes, range.offset() / shardLength * length));
+        stripes -> {
+          handleEntries(part, false, stripes, range.offset() / shardLength * length);
+          onEnd.run();
+        });
   }
 
   private void handleEntries(Part part, boolean isVerified, List<Bytes> entries, int offset) {
