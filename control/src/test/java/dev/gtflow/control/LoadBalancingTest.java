@@ -23,6 +23,7 @@ class LoadBalancingTest {
   private TestCluster cluster = new TestCluster(1, 3, 0);
   private ToIntFunction<TaskId> permilles = task -> 0;
   private int otherCpuPercent;
+  private long storedBytes;
   private String lateNodeId = "";
 
   @Test
@@ -213,6 +214,32 @@ class LoadBalancingTest {
     assertThat(!cluster.listEpochs(job).equals(epochs)).isEqualTo(isMoved);
   }
 
+  @Test
+  void taskWithLargeStateMovesOnlyForALastingExcess() {
+    startNodes(1000, 1000, 1000);
+    storedBytes = 1200L << 20;
+    JobInfo job = cluster.createJob("job", 6);
+    permilles = task -> 200;
+    runFor(Duration.ofSeconds(30));
+    List<Integer> hotPartitions = listPartitions(cluster.nodes.get(0));
+
+    permilles = task -> hotPartitions.contains(task.partition()) ? 450 : 150;
+    runFor(Duration.ofSeconds(90));
+    assertThat(cluster.listEpochs(job)).containsOnly(1L);
+
+    runFor(Duration.ofSeconds(30));
+    assertThat(listPartitions(cluster.nodes.get(0))).isNotEqualTo(hotPartitions);
+  }
+
+  @Test
+  void newStageWithATaskForEachServerUsesTheRelaysToo() {
+    cluster = TestCluster.startCluster(1, 64, 0);
+
+    cluster.createJob("job", 64, 64);
+
+    assertThat(cluster.listTaskCounts()).containsOnly(2);
+  }
+
   private void startNodes(int... millicores) {
     for (int index = 0; index < millicores.length; index++) {
       cluster.nodes.get(index).millicores = millicores[index];
@@ -247,7 +274,9 @@ class LoadBalancingTest {
         50_000,
         10,
         permilles.applyAsInt(owner.task()),
-        0);
+        permilles.applyAsInt(owner.task()),
+        0,
+        storedBytes);
   }
 
   private static List<Integer> listPartitions(TestNode node) {

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.range.RangeStep;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -52,6 +53,9 @@ public final class LoadBalancer {
   private static final long MAX_PIN_NANOS = HOURS.toNanos(1);
   private static final int PIN_FACTOR = 4;
 
+  private static final long STORED_BYTES_PER_COLD_SECOND = 12 << 20;
+  private static final long MAX_COLD_SECONDS = 300;
+
   /** When a node is relieved. The less its excess harms, the larger and longer that must be. */
   private enum Urgency {
     /** Its CPU is nearly saturated, and another node has headroom. */
@@ -97,6 +101,16 @@ public final class LoadBalancer {
    */
   public static boolean isLoaded(double utilization) {
     return utilization >= LOADED_UTILIZATION;
+  }
+
+  /**
+   * Returns how much longer the cause of a move or split must last for a task with this much state.
+   * Its successors start with cold caches, and meanwhile seem to be overloaded themselves. See
+   * journal/large-target.md.
+   */
+  public static Duration computeColdCacheTime(long storedBytes) {
+    return Duration.ofSeconds(
+        Math.min(MAX_COLD_SECONDS, storedBytes / STORED_BYTES_PER_COLD_SECOND));
   }
 
   /** Returns whether a node with this utilization needs no relief while the load spreads. */
@@ -160,9 +174,9 @@ public final class LoadBalancer {
         }
         long startNanos = excessStartNanosByNodeId.getOrDefault(source.id, nowNanos);
         startNanosByNodeId.put(source.id, startNanos);
-        if (nowNanos - startNanos >= urgency.get().delayNanos
-            && plan.moves().size() < maxMoveCount) {
-          relieveNode(source, plan);
+        long overdueNanos = nowNanos - startNanos - urgency.get().delayNanos;
+        if (overdueNanos >= 0 && plan.moves().size() < maxMoveCount) {
+          relieveNode(source, overdueNanos, plan);
         }
       }
       excessStartNanosByNodeId = startNanosByNodeId;
@@ -221,7 +235,7 @@ public final class LoadBalancer {
     }
 
     /** A move that must wait still prevents a split, whose pieces would have to wait as well. */
-    private void relieveNode(LoadedNode source, Plan plan) {
+    private void relieveNode(LoadedNode source, long overdueNanos, Plan plan) {
       List<LoadedNode> receivers =
           targets.stream()
               .filter(node -> node != source && node.cpuPercent < LoadedNode.SATURATED_PERCENT)
@@ -232,6 +246,7 @@ public final class LoadBalancer {
         return;
       }
       moves.stream()
+          .filter(move -> overdueNanos >= computeExtraDelayNanos(source, move))
           .filter(move -> !isPinned(move.task()) && canMove.test(move.task(), move.target().id))
           .min(
               Comparator.comparingDouble(Move::maxUtilization)
@@ -243,6 +258,13 @@ public final class LoadBalancer {
                 plan.moves().put(move.task(), move.target().id);
                 pinTask(move.task());
               });
+    }
+
+    /** A node that is unused will stay so, and need not wait for its share. */
+    private long computeExtraDelayNanos(LoadedNode source, Move move) {
+      return unusedPeriodsByNodeId.containsKey(move.target().id)
+          ? 0
+          : computeColdCacheTime(source.storedBytesByTask.getOrDefault(move.task(), 0L)).toNanos();
     }
 
     private List<Move> listMoves(LoadedNode source, List<LoadedNode> receivers) {

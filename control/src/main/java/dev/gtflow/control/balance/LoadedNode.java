@@ -1,6 +1,7 @@
 package dev.gtflow.control.balance;
 
 import dev.gtflow.protocol.cluster.TaskId;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -14,6 +15,7 @@ public final class LoadedNode {
   final int cpuPercent;
   final boolean isTarget;
   final Map<TaskId, Integer> permilleByTask = new LinkedHashMap<>();
+  final Map<TaskId, Long> storedBytesByTask = new HashMap<>();
   int loadPermille;
   boolean isWarmingUp;
 
@@ -30,6 +32,10 @@ public final class LoadedNode {
     permilleByTask.put(task, permille);
     loadPermille += permille;
     isWarmingUp |= isTaskWarmingUp && permille >= LoadBalancer.getMinTaskPermille(false);
+  }
+
+  public void setStoredBytes(TaskId task, long storedBytes) {
+    storedBytesByTask.put(task, storedBytes);
   }
 
   void removeTask(TaskId task, int permille) {

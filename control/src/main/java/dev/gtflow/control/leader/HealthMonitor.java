@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -241,6 +242,10 @@ final class HealthMonitor {
   /** A move would make the task run its failing or blocking code again. */
   boolean isInterrupted(Metadata draft, TaskId task) {
     return draft.getJobTable().findAssignment(task).filter(loads::isInterrupted).isPresent();
+  }
+
+  Optional<TaskLoad> findLoad(TaskId task) {
+    return loads.findLoad(task);
   }
 
   int getBusyPermille(TaskId task) {

@@ -194,6 +194,7 @@ final class Placement {
         if (node != null && group.kind() == TaskGroup.Kind.CHAIN && !replacedTasks.contains(task)) {
 
           node.addTask(task, getWeight(task).loadPermille(), getWeight(task).isWarmingUp());
+          health.findLoad(task).ifPresent(load -> node.setStoredBytes(task, load.storedBytes()));
           groupsByTask.put(task, group);
         }
       }
@@ -290,6 +291,9 @@ final class Placement {
 
     boolean prefersHosts = isFailover && !isHeavy(task);
     boolean isLight = 2 * getWeight(task).busyPermille() < Tuning.BUSY_STEP_PERMILLE;
+    // Unmeasured tasks may prove heavy, and two of those would share a node's cores and cache.
+    boolean usesAllNodes =
+        !isFailover && health.findLoad(task).isEmpty() && group.tasks().size() >= fitNodeCount;
     long taskStateBytes = getStateBytes(task);
     int placedPermille = getPlacedPermille(task);
     Optional<NodeLoad> parentOwner = findParentOwner(task);
@@ -303,7 +307,7 @@ final class Placement {
         // Every node fetches the jar at once, and a server already has more connections.
         .thenComparing(
             load -> group.kind() == TaskGroup.Kind.ARTIFACT && load.node.role() != NodeRole.SERVER)
-        .thenComparing(load -> isLight && isAvoided(load))
+        .thenComparing(load -> isLight && !usesAllNodes && isAvoided(load))
         .thenComparing(load -> !parentOwner.equals(Optional.of(load)))
         .thenComparingLong(
             load ->

@@ -1,6 +1,7 @@
 package dev.gtflow.server.scaling;
 
 import dev.gtflow.api.internal.plan.PlanOptions;
+import dev.gtflow.control.balance.LoadBalancer;
 import dev.gtflow.control.balance.Surplus;
 import dev.gtflow.protocol.range.HashRange;
 import dev.gtflow.protocol.range.RangeStep;
@@ -25,15 +26,6 @@ public final class RangePolicy {
   private static final int FULL_PERMILLE = 900;
 
   private static final int MAX_BUSY_CHILD_COUNT = 4;
-
-  /**
-   * Children start with empty caches and copy their runs, which would make them busy in turn. The
-   * cause of a split must therefore last a second longer for each of these. See
-   * journal/large-target.md.
-   */
-  private static final long STORED_BYTES_PER_COST_SECOND = 12 << 20;
-
-  private static final long MAX_COST_SECONDS = 300;
 
   /**
    * A split of gigabytes slows its keys for minutes, so it comes too late for a backlog. Growing
@@ -110,8 +102,7 @@ public final class RangePolicy {
 
   private Optional<Decision> findSplit(RangeLoad range) {
     String reason = "it works " + range.busyPermille() / 10 + "% of the time";
-    long costMillis =
-        Math.min(MAX_COST_SECONDS, range.storedBytes() / STORED_BYTES_PER_COST_SECOND) * 1000;
+    long costMillis = LoadBalancer.computeColdCacheTime(range.storedBytes()).toMillis();
     // On a saturated node, more threads would only wait for the same cores.
     if (history.getBusyMillis(range, load.timeMillis())
             >= limits.splitDelay().toMillis() + costMillis
