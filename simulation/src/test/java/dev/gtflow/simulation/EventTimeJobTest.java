@@ -32,6 +32,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -161,8 +162,14 @@ class EventTimeJobTest {
         };
 
     sendDay.accept("g0", 0);
+    long dayMillis = Duration.ofDays(1).toMillis();
     assertThat(deployment.getSummary().eventTimeProgress())
-        .containsExactly(new EventTimeProgress("in-progress", "g1", Long.MIN_VALUE));
+        .containsExactly(
+            new EventTimeProgress(
+                "in-progress",
+                "g1",
+                Long.MIN_VALUE,
+                List.of(new EventTimeProgress.OpenWindow("count", dayMillis, dayMillis))));
     assertThat(deployment.readSink("live", Codecs.ofRecord(Line.class))).hasSize(1);
     assertThat(deployment.readSink("counts", Codecs.LONG)).isEmpty();
 
@@ -177,6 +184,60 @@ class EventTimeJobTest {
     assertThat(deployment.readSink("counts", Codecs.LONG)).containsExactly(2L, 2L);
     assertThat(deployment.getSummary().recordCounts())
         .containsExactly(new RecordCount("in-progress", "late", 1));
+  }
+
+  @Test
+  void namesTheMarkThatAWindowBehindAnIntervalJoinNeeds() {
+    Simulator simulator = new Simulator(1);
+    Key<String> device = Key.ofString("device");
+    Job job =
+        (pipeline, parameters) -> {
+          var events =
+              pipeline
+                  .readEvents(
+                      "in",
+                      RecordFormat.ofJson(Line.class),
+                      "gateway",
+                      Completeness.of(Line::time, List.of("g0")))
+                  .keyBy(device, Line::device);
+          events
+              .joinInterval(
+                  "join",
+                  events,
+                  Duration.ZERO,
+                  Duration.ofMinutes(10),
+                  Codecs.STRING,
+                  (left, right) -> left.device())
+              .keyBy(device, name -> name)
+              .aggregateWindows(
+                  "count",
+                  EventWindows.ofTumbling(Duration.ofDays(1)),
+                  WindowAggregate.ofCount(Codecs.LONG, (key, window, count) -> count))
+              .writeTo("counts", Guarantee.unordered().exactlyOnce());
+        };
+    DeployedJob deployment =
+        new DeployedJob(
+            simulator, job, new DeployOptions(Map.of(), Optional.of(3), Map.of(), true, Map.of()));
+    AsyncProducer producer = deployment.openProducer("in");
+    Consumer<String> sendLine =
+        line -> {
+          producer.append(List.of(Bytes.encodeUtf8(line)));
+          simulator.await(producer.flush(), TIMEOUT);
+          deployment.flushChannels();
+          simulator.runFor(Duration.ofSeconds(3));
+        };
+
+    sendLine.accept(EventTimeInput.formatLine(new Line("g0", "d", Instant.EPOCH, 1)));
+    sendLine.accept(EventTimeInput.formatMark("g0", "1970-01-02T00:09:59.999Z"));
+    assertThat(deployment.readSink("counts", Codecs.LONG)).isEmpty();
+    assertThat(deployment.getSummary().eventTimeProgress())
+        .singleElement()
+        .asString()
+        .endsWith("\"count\" that ends at 1970-01-02T00:00:00Z needs 1970-01-02T00:10:00Z");
+
+    sendLine.accept(EventTimeInput.formatMark("g0", "1970-01-02T00:10:00Z"));
+    assertThat(deployment.readSink("counts", Codecs.LONG)).containsExactly(1L);
+    assertThat(deployment.getSummary().eventTimeProgress().get(0).windows()).isEmpty();
   }
 
   private static void completeAndVerify(

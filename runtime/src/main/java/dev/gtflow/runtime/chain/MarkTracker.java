@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -215,8 +216,16 @@ final class MarkTracker {
   }
 
   /** Any thread may call this. */
-  List<EventTimeProgress> getProgress() {
-    return progress;
+  EventTimeStatus getProgress() {
+    Map<String, Long> windowEndMillisByStage = new TreeMap<>();
+    vertices.forEach((name, vertex) -> windowEndMillisByStage.put(name, vertex.windowEndMillis));
+    windowEndMillisByStage.values().removeIf(millis -> millis == Long.MAX_VALUE);
+    return new EventTimeStatus(progress, windowEndMillisByStage);
+  }
+
+  /** A record can open a window without moving any mark. */
+  void updateWindowEnds() {
+    vertices.values().forEach(MarkVertex::updateWindowEnd);
   }
 
   /** Fires one timer of a stage if its input is complete before the deadline. */

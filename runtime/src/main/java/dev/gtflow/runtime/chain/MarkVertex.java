@@ -22,6 +22,7 @@ final class MarkVertex {
 
   final boolean hasCompleteOutput;
   final long outputDelayMillis;
+  private final boolean hasFixedWindows;
   final List<MarkVertex> fusedSenders = new ArrayList<>();
   final List<SenderMarks> marksByChannel = new ArrayList<>();
   final List<LongConsumer> markWriters = new ArrayList<>();
@@ -32,6 +33,9 @@ final class MarkVertex {
   long inputMillis = Long.MIN_VALUE;
   long outputMillis = Long.MIN_VALUE;
   long sentMillis = Long.MIN_VALUE;
+
+  /** The end of the earliest open window, or the greatest long. Any thread may read it. */
+  volatile long windowEndMillis = Long.MAX_VALUE;
 
   /** The stored final times of this task, or of those whose keys it has imported. */
   final LongSummaryStatistics storedFinalMillis = new LongSummaryStatistics();
@@ -58,6 +62,14 @@ final class MarkVertex {
     this.stage = stage;
     this.runner = runner;
     outputDelayMillis = stage.windows().map(WindowSpec::getOutputDelayMillis).orElse(0L);
+    hasFixedWindows =
+        runner != null
+            && stage
+                .windows()
+                .map(WindowSpec::kind)
+                .filter(
+                    kind -> kind != WindowSpec.Kind.SESSIONS && kind != WindowSpec.Kind.INTERVAL)
+                .isPresent();
   }
 
   StageRunner getRunner() {
@@ -75,6 +87,13 @@ final class MarkVertex {
   void updateEventTimeWait() {
     if (runner != null) {
       runner.updateEventTimeWait(inputMillis);
+    }
+  }
+
+  /** The timer of a stage with sessions or an interval may also stand for a waiting record. */
+  void updateWindowEnd() {
+    if (hasFixedWindows) {
+      windowEndMillis = getRunner().getNextEventTimerMillis();
     }
   }
 

@@ -7,7 +7,6 @@ import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.api.operator.Operator;
-import dev.gtflow.protocol.admin.EventTimeProgress;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.range.RangeLayout;
 import dev.gtflow.protocol.range.RangeMap;
@@ -184,9 +183,9 @@ public final class OperatorChain {
         || (invocation.store.getLog().isBacklogged() && hasResumptions());
   }
 
-  /** Returns the slowest producer of each stage that follows marks. Any thread may call this. */
-  public List<EventTimeProgress> getEventTimeProgress() {
-    return marks == null ? List.of() : marks.getProgress();
+  /** Returns what the event time waits for. Any thread may call this. */
+  public EventTimeStatus getEventTimeProgress() {
+    return marks == null ? EventTimeStatus.NONE : marks.getProgress();
   }
 
   /** Returns whether deferred records, yielded invocations or the due results of marks remain. */
@@ -225,6 +224,9 @@ public final class OperatorChain {
       hasRun |= runCalls();
     }
     MarkTracker tracker = marks;
+    if (tracker != null) {
+      tracker.updateWindowEnds();
+    }
     if (tracker != null && (hasRun || tracker.hasWork())) {
       tracker.advanceMarks();
       if (runCallbacks((stageName, runner) -> tracker.tryFireTimer(stageName))) {

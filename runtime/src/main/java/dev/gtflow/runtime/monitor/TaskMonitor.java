@@ -4,7 +4,6 @@ import static dev.gtflow.runtime.chain.WaitTracker.NO_WAIT;
 
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.protocol.admin.Activity;
-import dev.gtflow.protocol.admin.EventTimeProgress;
 import dev.gtflow.protocol.admin.HotKey;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.admin.StageLoad;
@@ -13,6 +12,7 @@ import dev.gtflow.protocol.admin.TimeShares;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.env.ThreadSample;
+import dev.gtflow.runtime.chain.EventTimeStatus;
 import dev.gtflow.runtime.chain.StageMeter;
 import dev.gtflow.runtime.chain.WaitTracker;
 import dev.gtflow.runtime.guard.JobThread;
@@ -62,7 +62,7 @@ public final class TaskMonitor {
   private final ProducerLags producerLags = new ProducerLags();
   private volatile Supplier<List<RecordCount>> recordCounts = List::of;
   private volatile Supplier<List<StageState>> stageStates = List::of;
-  private volatile Supplier<List<EventTimeProgress>> eventTimeProgress = List::of;
+  private volatile Supplier<EventTimeStatus> eventTimeProgress = () -> EventTimeStatus.NONE;
   private volatile Supplier<List<HotKey>> hotKeys = List::of;
   private volatile Supplier<List<Long>> hashQuantiles = List::of;
   private volatile StageSampler stageSampler = new StageSampler(List.of(), 0);
@@ -107,7 +107,7 @@ public final class TaskMonitor {
   public void setSources(
       Supplier<List<RecordCount>> recordCounts,
       Supplier<List<StageState>> stageStates,
-      Supplier<List<EventTimeProgress>> eventTimeProgress,
+      Supplier<EventTimeStatus> eventTimeProgress,
       Supplier<List<HotKey>> hotKeys) {
     this.recordCounts = recordCounts;
     this.stageStates = stageStates;

@@ -1,6 +1,5 @@
 package dev.gtflow.runtime.monitor;
 
-import dev.gtflow.protocol.admin.EventTimeProgress;
 import dev.gtflow.protocol.admin.HotKey;
 import dev.gtflow.protocol.admin.LaggingProducer;
 import dev.gtflow.protocol.admin.RecordCount;
@@ -9,6 +8,7 @@ import dev.gtflow.protocol.admin.StageState;
 import dev.gtflow.protocol.admin.StageTotals;
 import dev.gtflow.protocol.admin.TimeShares;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.runtime.chain.EventTimeStatus;
 import java.util.List;
 import java.util.Optional;
 
@@ -39,7 +39,7 @@ public record TaskStatus(
     long checkpointCount,
     List<RecordCount> recordCounts,
     List<StageState> stageStates,
-    List<EventTimeProgress> eventTimeProgress,
+    EventTimeStatus eventTimeProgress,
     long lagMillis,
     long inputLagMillis,
     long queueLagMillis,

@@ -10,6 +10,7 @@ import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.chain.DeferredRecords;
+import dev.gtflow.runtime.chain.EventTimeStatus;
 import dev.gtflow.runtime.chain.OperatorChain;
 import dev.gtflow.runtime.chain.StateNames;
 import dev.gtflow.runtime.channel.OutboundChannel;
@@ -325,7 +326,7 @@ public final class ChainDriver implements TaskComponent {
     store.close();
     selector.close();
     // These outlive the chain, and would keep the job's classes from being unloaded.
-    monitor.setSources(List::of, List::of, List::of, List::of);
+    monitor.setSources(List::of, List::of, () -> EventTimeStatus.NONE, List::of);
     ports.getCutoff().removeChain();
   }
 

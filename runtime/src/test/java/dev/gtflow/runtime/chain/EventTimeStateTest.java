@@ -403,7 +403,7 @@ class EventTimeStateTest {
     task.accessState("north", createMarkImage(20));
     task.runUntilIdle();
 
-    assertThat(task.chain.getEventTimeProgress())
+    assertThat(task.chain.getEventTimeProgress().slowestProducers())
         .containsExactly(new EventTimeProgress("in-progress", "north", 20));
     assertThatThrownBy(() -> task.accessState("north", createMarkImage(10)))
         .hasMessageContaining("cannot go back");

@@ -6,6 +6,7 @@ import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.chain.EventTimeStatus;
 import dev.gtflow.runtime.monitor.TaskState;
 import dev.gtflow.runtime.monitor.TaskStatus;
 import dev.gtflow.runtime.node.NodeServices;
@@ -74,7 +75,7 @@ final class ArtifactLog {
         0,
         List.of(),
         List.of(),
-        List.of(),
+        EventTimeStatus.NONE,
         0,
         0,
         0,

@@ -92,11 +92,13 @@ final class JobSummarizer {
       }
     }
     List<EventTimeProgress> progress =
-        EventTimeProgress.selectSlowest(
+        EventTimeSummarizer.summarizeProgress(
+            plan.graph(),
             job.listTasks().stream()
                 .map(statuses::get)
                 .filter(Objects::nonNull)
-                .flatMap(status -> status.eventTimeProgress().stream()));
+                .map(TaskStatus::eventTimeProgress)
+                .toList());
     return new JobSummary(
         job.name(),
         StatusService.formatConstant(job.state()),
@@ -152,7 +154,7 @@ final class JobSummarizer {
   private static String describeSystemGroup(TaskGroup group) {
     return switch (group.kind()) {
       case CHAIN -> "(retired)";
-      case RELAY -> "(http-relay)";
+      case RELAY -> "(HTTP and Kafka input)";
       case ARTIFACT -> "(jar)";
       case SEALED_LOGS -> "(sealed logs)";
     };
