@@ -74,6 +74,12 @@
     </dependency>
     <dependency>
       <groupId>dev.gtflow</groupId>
+      <artifactId>gtflow-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.gtflow</groupId>
       <artifactId>gtflow-test-support</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

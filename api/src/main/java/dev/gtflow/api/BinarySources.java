@@ -3,6 +3,7 @@ package dev.gtflow.api;
 import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encodings;
 import dev.gtflow.api.codec.Utf8;
 import dev.gtflow.api.format.BinaryFormat;
@@ -12,10 +13,12 @@ import dev.gtflow.api.internal.eventtime.Event;
 import dev.gtflow.api.internal.eventtime.EventCodec;
 import dev.gtflow.api.internal.eventtime.EventTimes;
 import dev.gtflow.api.internal.eventtime.Report;
+import dev.gtflow.api.internal.graph.DecodedInput;
 import dev.gtflow.api.operator.DeadLetter;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.api.operator.OneInputOperator;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Optional;
@@ -35,6 +38,7 @@ final class BinarySources {
       BinaryFormat<T> format,
       Key<K> key,
       Function<? super T, K> keySelector) {
+    RecordFunction<T> decoder = createDecoder(format);
     return addStage(
         sourceName,
         input,
@@ -45,7 +49,7 @@ final class BinarySources {
                   .key()
                   .orElseThrow(
                       () -> new InvalidRecordException("the key is null, so it has no order"));
-          T record = DecodeStage.checkSize(format.getCodec(), decodeRecord(format, binary));
+          T record = DecodeStage.checkSize(format.getCodec(), decoder.apply(binary));
           checkKey(key, keySelector.apply(record), keyBytes);
           return record;
         });
@@ -58,6 +62,7 @@ final class BinarySources {
       BinaryFormat<T> format) {
     Codec<Report<T>> reportCodec = Report.createCodec(format.getCodec());
     Codec<Event<T>> eventCodec = new EventCodec<>(format.getCodec());
+    RecordFunction<T> decoder = createDecoder(format);
     return addStage(
         sourceName,
         input,
@@ -68,14 +73,32 @@ final class BinarySources {
           if (mark.isPresent()) {
             return new Report<>(producer, Optional.empty(), EventTimes.toMarkMillis(mark.get()));
           }
-          T record = decodeRecord(format, binary);
+          T record = decoder.apply(binary);
           DecodeStage.checkSize(eventCodec, new Event<>(Long.MAX_VALUE, record));
-          return DecodeStage.checkSize(reportCodec, new Report<>(producer, Optional.of(record), 0));
+          long markMillis = isDecoded(binary) ? Report.NO_DERIVED_MARK : 0;
+          return DecodeStage.checkSize(
+              reportCodec, new Report<>(producer, Optional.of(record), markMillis));
         });
   }
 
-  private static <T> T decodeRecord(BinaryFormat<T> format, BinaryRecord binary) throws Exception {
-    return requireNonNull(format.decodeRecord(binary), "the decoder returned null");
+  private static <T> RecordFunction<T> createDecoder(BinaryFormat<T> format) {
+    Codec<T> codec = Codecs.normalize(format.getCodec());
+    int fingerprint = DecodedInput.computeFingerprint(codec.getSchema());
+    return binary -> {
+      if (!isDecoded(binary)) {
+        return requireNonNull(format.decodeRecord(binary), "the decoder returned null");
+      }
+      byte[] value = binary.value().orElseThrow();
+      if (ByteBuffer.wrap(value).getInt() != fingerprint) {
+        throw new InvalidRecordException(
+            "the replay began before an upgrade that changed the type of the source's records");
+      }
+      return codec.decode(value, Integer.BYTES, value.length - Integer.BYTES);
+    };
+  }
+
+  private static boolean isDecoded(BinaryRecord binary) {
+    return binary.timestampMillis() == DecodedInput.TIMESTAMP_MILLIS;
   }
 
   /** A record with another key would reach the wrong task, or be out of order. */

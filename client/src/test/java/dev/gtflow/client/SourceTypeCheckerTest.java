@@ -41,7 +41,8 @@ class SourceTypeCheckerTest {
               Optional.of(new KeySpec("account", Codecs.STRING.getSchema())),
               SourceKeyRule.PRODUCER_SUPPLIED,
               /* isKeyEventTimeProducer= */ false,
-              List.of()),
+              List.of(),
+              Optional.empty()),
           List.of());
 
   @Test

@@ -3,6 +3,7 @@ package dev.gtflow.kafka;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.format.BinaryRecord;
 import dev.gtflow.api.format.LineEncoder;
+import dev.gtflow.api.internal.graph.DecodedInput;
 import dev.gtflow.api.internal.graph.KeyExtractor;
 import dev.gtflow.api.internal.graph.SourceKeyRule;
 import dev.gtflow.protocol.wire.Bytes;
@@ -200,7 +201,7 @@ final class BatchDecoder {
             new BinaryRecord(
                 partition,
                 Optional.ofNullable(key).map(Bytes::toArray),
-                timestampMillis,
+                DecodedInput.excludeTimestamp(timestampMillis),
                 Optional.ofNullable(value).map(Bytes::toArray)));
     checkRecordSize(record.length);
     output.writeBytes(Bytes.wrap(record));

@@ -179,7 +179,13 @@ class BatchDecoderTest {
   private static Topic createTopic(SourceKeyRule rule) {
     JobEndpoints.Endpoint source =
         new JobEndpoints.Endpoint(
-            "source", Codecs.TEXT.getSchema(), Optional.empty(), rule, false, List.of());
+            "source",
+            Codecs.TEXT.getSchema(),
+            Optional.empty(),
+            rule,
+            false,
+            List.of(),
+            Optional.empty());
     return new Topic("job", source, List.of(), 0);
   }
 }

@@ -13,6 +13,7 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.format.BinaryFormat;
 import dev.gtflow.api.format.RecordFormat;
+import dev.gtflow.api.internal.graph.DecodedInput;
 import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.DeployOptions;
@@ -22,6 +23,7 @@ import dev.gtflow.protocol.auth.TokenScope.Grant;
 import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.simulator.Simulator;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -31,6 +33,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -40,6 +43,7 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -47,6 +51,7 @@ import org.junit.jupiter.api.Test;
 
 /** Single rules of the Kafka port, in virtual time. */
 class KafkaSessionTest {
+  private static final int BASE_TIMESTAMP_OFFSET = 27;
   private static final int WINDOW_COUNT = 11;
   private static final Key<String> KEY = Key.ofString("key");
   private static final String LINES = "job.lines";
@@ -183,6 +188,21 @@ class KafkaSessionTest {
     assertThat(sendBatch("job.binary", 7, batch)).isEqualTo(Errors.NONE);
 
     assertThat(readSink("decoded")).containsExactly("k=v", "k=deleted at 5");
+  }
+
+  @Test
+  void timestampCannotBypassTheDecoder() {
+    long timestampMillis = DecodedInput.TIMESTAMP_MILLIS;
+    MemoryRecords batch = createBatch(0, 0, createRecord("k", "v"));
+    // The builder refuses negative timestamps.
+    ByteBuffer bytes = batch.buffer().putLong(BASE_TIMESTAMP_OFFSET, timestampMillis);
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.duplicate().position(DefaultRecordBatch.CRC_OFFSET + Integer.BYTES));
+    bytes.putInt(DefaultRecordBatch.CRC_OFFSET, (int) checksum.getValue());
+
+    assertThat(sendBatch("job.binary", 7, batch)).isEqualTo(Errors.NONE);
+
+    assertThat(readSink("decoded")).containsExactly("k=v");
   }
 
   @Test

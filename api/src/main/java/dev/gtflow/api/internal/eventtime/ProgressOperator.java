@@ -117,7 +117,7 @@ public final class ProgressOperator<T>
     long markMillis = getMarkMillis(startMillis);
     long newMarkMillis =
         report.record().isPresent()
-            ? processRecord(report.record().get(), markMillis)
+            ? processRecord(report, markMillis)
             : subtractGrace(report.markMillis());
     if (newMarkMillis > markMillis) {
       mark.set(newMarkMillis);
@@ -165,8 +165,9 @@ public final class ProgressOperator<T>
     context.resumeLater();
   }
 
-  /** Returns the producer's mark after {@code record}. */
-  private long processRecord(T record, long markMillis) {
+  /** Returns the producer's mark after the record of {@code report}. */
+  private long processRecord(Report<T> report, long markMillis) {
+    T record = report.record().orElseThrow();
     Instant time = rule.timeSelector().apply(record);
     if (!EventTimes.isInRange(time) || time.toEpochMilli() < markMillis) {
       lateCount.add(1);
@@ -174,7 +175,7 @@ public final class ProgressOperator<T>
       return markMillis;
     }
     events.emit(new Event<>(time.toEpochMilli(), record));
-    return rule.derivation().isEmpty()
+    return rule.derivation().isEmpty() || report.markMillis() == Report.NO_DERIVED_MARK
         ? markMillis
         : deriveMark(rule.derivation().get(), record, time.toEpochMilli(), markMillis);
   }

@@ -10,6 +10,9 @@ import java.util.Optional;
 
 /** One element of a producer's sequence: a record, or else a mark at {@code markMillis}. */
 public record Report<T>(String producer, Optional<T> record, long markMillis) {
+  /** The {@code markMillis} of a replayed record, whose order says nothing about other devices. */
+  public static final long NO_DERIVED_MARK = Long.MIN_VALUE;
+
   public static <T> Codec<Report<T>> createCodec(Codec<T> recordCodec) {
     return new ReportCodec<>(Codecs.ofOptional(recordCodec));
   }

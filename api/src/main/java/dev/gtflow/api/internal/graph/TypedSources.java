@@ -32,6 +32,20 @@ public final class TypedSources {
     return violations;
   }
 
+  /** Returns what the decoder of a binary source returns, or empty for any other endpoint. */
+  public static Optional<Schema> findDecodedSchema(JobGraph graph, Stage endpoint) {
+    SourceKeyRule rule = endpoint.keyRule();
+    return graph.getChannelsFrom(endpoint.name()).stream()
+        .filter(channel -> rule.takesBinaryRecords() && channel.outputIndex() == 0)
+        .map(channel -> graph.getStage(channel.toStage()).outputs().get(0).element())
+        .map(
+            output ->
+                rule.kind() == SourceKeyRule.Kind.INPUT_PARTITION
+                    ? Report.getRecordSchema(output)
+                    : output)
+        .findFirst();
+  }
+
   /** Returns the rule of a source or sink, with all that a producer needs to validate lines. */
   public static SourceKeyRule describeRule(JobGraph graph, Stage endpoint) {
     SourceKeyRule rule = endpoint.keyRule();

@@ -41,6 +41,7 @@ public record JobEndpoints(
    * @param key the key of a keyed source, or one by which a sink is ordered
    * @param isKeyEventTimeProducer whether that key names a producer whose marks the job follows
    * @param generations oldest first; all but the last are read-only
+   * @param decodedSchema that of a binary source's records after its decoder
    */
   public record Endpoint(
       String name,
@@ -48,7 +49,8 @@ public record JobEndpoints(
       Optional<KeySpec> key,
       SourceKeyRule keyRule,
       boolean isKeyEventTimeProducer,
-      List<Generation> generations) {
+      List<Generation> generations,
+      Optional<Schema> decodedSchema) {
     public boolean hasGroup(int groupId) {
       return generations.stream().anyMatch(generation -> generation.groupId() == groupId);
     }
@@ -124,7 +126,8 @@ public record JobEndpoints(
                     listChains(definition, stage, history).stream()
                         .map(chain -> new Generation(chain.groupId()))
                         .distinct()
-                        .toList()))
+                        .toList(),
+                    TypedSources.findDecodedSchema(definition.plan().graph(), stage)))
         .toList();
   }
 

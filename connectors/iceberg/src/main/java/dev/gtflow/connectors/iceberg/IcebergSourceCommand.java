@@ -3,7 +3,6 @@ package dev.gtflow.connectors.iceberg;
 import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.api.codec.Text;
-import dev.gtflow.api.format.SourceFormat;
 import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.Producer;
@@ -108,12 +107,10 @@ final class IcebergSourceCommand extends ConnectorCommand {
             source,
             versions.get(versions.size() - 1).schema(),
             keyField != null ? keyField : Objects.toString(tableKey, ""));
-    boolean hasMarks =
-        source.keyRule().format().filter(SourceFormat::hasMarks).isPresent()
-            && !NO_MARKS.equals(lastMark);
+    boolean hasMarks = input.takesMarks() && !NO_MARKS.equals(lastMark);
     if (!hasMarks && !NO_MARKS.equals(lastMark) && (lastMark != null || !producerNames.isEmpty())) {
       throw new ConnectorException(
-          "--last-mark and --producers need a JSON source of events, which \""
+          "--last-mark and --producers need a source of events that takes JSON or decoded records, which \""
               + sourceName
               + "\" is not");
     }
@@ -173,9 +170,9 @@ final class IcebergSourceCommand extends ConnectorCommand {
       Producer producer, int tag, SourceInput input, TableReader reader, Optional<Marks> marks) {
     long storedEnd = producer.getLowestStoredSequence();
     ExecutorService fileExecutor = Parallel.createExecutor();
-    // The names of event-time producers come from the records, so their replay reads all again.
+    // Where the names of event-time producers come from the records, a replay reads all again.
     ReplayWindows windows =
-        marks.isPresent()
+        marks.filter(each -> each.sender.needsLines()).isPresent()
             ? new ReplayWindows(
                 reader,
                 0,

@@ -1,6 +1,7 @@
 package dev.gtflow.connectors.kafka;
 
 import dev.gtflow.api.format.BinaryRecord;
+import dev.gtflow.api.internal.graph.DecodedInput;
 import dev.gtflow.api.internal.graph.SourceKeyRule;
 import dev.gtflow.connectors.common.ConnectorException;
 import java.util.List;
@@ -42,7 +43,7 @@ record BinaryInput(SourceKeyRule rule) {
             new BinaryRecord(
                 record.partition(),
                 Optional.ofNullable(record.key()).map(SizeLimitedConsumer::getKeyBytes),
-                record.timestamp(),
+                DecodedInput.excludeTimestamp(record.timestamp()),
                 Optional.ofNullable(record.value())));
     return new ConsumerRecord<>(
         record.topic(),

@@ -114,30 +114,37 @@ class IcebergConnectorTest {
                 + options)
         .awaitExit(0);
 
-    cluster.deployJar(INVOICING_JAR, "--name=correction", "--param=gateways=north,south,west");
+    checkCorrection("correction", "gateways=north,south,west", "--producers=west " + options);
+    checkCorrection("binary-correction", "telemetryPartitions=3", options);
+  }
+
+  private static void checkCorrection(String jobName, String parameter, String options)
+      throws Exception {
+    cluster.deployJar(INVOICING_JAR, "--name=" + jobName, "--param=" + parameter);
     sendLines(
-        "correction",
+        jobName,
         "tariffs",
         List.of(
             "{\"publisher\":\"pricing\",\"zone\":\"DE\",\"validFrom\":\"2027-01-01T00:00:00Z\",\"pricePerKm\":0}",
             "{\"publisher\":\"pricing\",\"zone\":\"DE\",\"validFrom\":\"2027-01-11T00:00:00Z\",\"pricePerKm\":0.32}",
             "{\"publisher\":\"pricing\",\"completeBefore\":\"infinity\"}"));
-    sendLines(
-        "correction", "fuel", List.of("{\"issuer\":\"cards\",\"completeBefore\":\"infinity\"}"));
+    sendLines(jobName, "fuel", List.of("{\"issuer\":\"cards\",\"completeBefore\":\"infinity\"}"));
     String replay =
-        "iceberg-source correction telemetry --name=week --producers=west "
+        "iceberg-source "
+            + jobName
+            + " telemetry --name=week "
             + options
             + " --between time 2027-01-10 2027-01-18";
     startConnector(replay).awaitExit(0);
     // The mark at the end of the week does not close the month.
-    assertThat(readSink("correction", "invoices")).isEmpty();
+    assertThat(readSink(jobName, "invoices")).isEmpty();
     startConnector(replay + " --last-mark=infinity").awaitExit(0);
 
-    assertThat(readSink("correction", "invoices"))
+    assertThat(readSink(jobName, "invoices"))
         .containsExactlyInAnyOrder(
             "{\"customer\":\"north-customer\",\"month\":\"2027-01-01\",\"amount\":224.00,\"unpricedKm\":0,\"unverifiedFuel\":0}",
             "{\"customer\":\"south-customer\",\"month\":\"2027-01-01\",\"amount\":224.00,\"unpricedKm\":0,\"unverifiedFuel\":0}");
-    assertThat(readSink("correction", "telemetry-late")).isEmpty();
+    assertThat(readSink(jobName, "telemetry-late")).isEmpty();
     assertThat(startConnector(replay.replace("01-18", "01-19")).awaitExit(1))
         .contains("another table or range");
   }
