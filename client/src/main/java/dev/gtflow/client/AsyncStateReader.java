@@ -329,6 +329,7 @@ public final class AsyncStateReader {
   private final class TaskQueue {
     private final StateRoute route;
     private final TaskId task;
+    private final StateFormatter formatter;
     private final Deque<Lookup> queue = new ArrayDeque<>();
 
     /** From the first queued lookup until a request's interval has ended with none. */
@@ -336,6 +337,7 @@ public final class AsyncStateReader {
 
     TaskQueue(StateRoute route, int partition) {
       this.route = route;
+      formatter = new StateFormatter(route.imageSchema());
       task = new TaskId(route.jobId(), route.groupId(), partition);
     }
 
@@ -418,7 +420,7 @@ public final class AsyncStateReader {
         Lookup lookup = lookups.get(index);
         Bytes content = results.get(index).content();
         switch (results.get(index).outcome()) {
-          case READ -> lookup.result.complete(new KeyState(route.imageSchema(), content.compact()));
+          case READ -> lookup.result.complete(new KeyState(formatter, content.compact()));
           case DEFERRED -> deferred.add(lookup);
           case TOO_LARGE ->
               failLookup(

@@ -6,12 +6,16 @@ import java.util.HexFormat;
 
 /** The committed states and timers of one key in one stage. Immutable. */
 public final class KeyState {
-  private final Schema schema;
+  private final StateFormatter formatter;
   private final Bytes image;
 
   /** For gtflow's own use. {@code image} is a record of {@code schema}. */
   public KeyState(Schema schema, Bytes image) {
-    this.schema = schema;
+    this(new StateFormatter(schema), image);
+  }
+
+  KeyState(StateFormatter formatter, Bytes image) {
+    this.formatter = formatter;
     this.image = image;
   }
 
@@ -33,10 +37,7 @@ public final class KeyState {
 
   /** Returns one object with the members {@code version}, {@code state} and {@code timers}. */
   public String toJson() {
-    return "{\"version\":\""
-        + getVersion()
-        + "\","
-        + RecordJsonWriter.formatExactly(schema, image).substring(1);
+    return "{\"version\":\"" + getVersion() + "\"," + formatter.formatImage(image).substring(1);
   }
 
   @Override

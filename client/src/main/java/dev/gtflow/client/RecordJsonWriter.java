@@ -49,10 +49,13 @@ public final class RecordJsonWriter {
 
   /** Returns JSON that determines the bytes: a decimal with a negative scale gets an exponent. */
   public static String formatExactly(Schema schema, Bytes record) {
-    RecordJsonWriter writer = createExactWriter(schema);
+    return createExactWriter(schema).formatRecord(record);
+  }
+
+  String formatRecord(Bytes record) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JsonGenerator generator = FACTORY.createGenerator(output)) {
-      writer.writeRecord(generator, record.array(), record.offset(), record.length());
+      writeRecord(generator, record.array(), record.offset(), record.length());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

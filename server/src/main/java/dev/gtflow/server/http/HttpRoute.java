@@ -3,11 +3,8 @@ package dev.gtflow.server.http;
 import dev.gtflow.protocol.auth.TokenScope.Access;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.server.access.Caller;
-import io.netty.handler.codec.http.QueryStringDecoder;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -88,26 +85,5 @@ public record HttpRoute(
               listener.accept(reply);
               return reply;
             }));
-  }
-
-  /** Returns the path parameters if the percent-encoded {@code rawPath} matches the template. */
-  Optional<Map<String, String>> matchPath(String rawPath) {
-    String[] expectedSegments = pathTemplate.split("/", -1);
-    String[] segments = rawPath.split("/", -1);
-    if (segments.length != expectedSegments.length) {
-      return Optional.empty();
-    }
-    Map<String, String> parameters = new HashMap<>();
-    for (int index = 0; index < segments.length; index++) {
-      String expected = expectedSegments[index];
-      if (expected.startsWith("{")) {
-        parameters.put(
-            expected.substring(1, expected.length() - 1),
-            new QueryStringDecoder(segments[index]).path());
-      } else if (!expected.equals(segments[index])) {
-        return Optional.empty();
-      }
-    }
-    return Optional.of(parameters);
   }
 }

@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -66,11 +67,36 @@ final class HttpRouter {
     }
   }
 
-  private final List<HttpRoute> routes;
+  /** A route with the segments of its template, which are too costly to split for each request. */
+  private record SplitRoute(HttpRoute route, List<String> templateSegments) {
+    /** Returns the path parameters if the percent-encoded {@code segments} match the template. */
+    Optional<Map<String, String>> matchPath(List<String> segments) {
+      if (segments.size() != templateSegments.size()) {
+        return Optional.empty();
+      }
+      Map<String, String> parameters = new HashMap<>();
+      for (int index = 0; index < segments.size(); index++) {
+        String expected = templateSegments.get(index);
+        if (expected.startsWith("{")) {
+          parameters.put(
+              expected.substring(1, expected.length() - 1),
+              new QueryStringDecoder(segments.get(index)).path());
+        } else if (!expected.equals(segments.get(index))) {
+          return Optional.empty();
+        }
+      }
+      return Optional.of(parameters);
+    }
+  }
+
+  private final List<SplitRoute> routes;
   private final Authenticator authenticator;
 
   HttpRouter(List<HttpRoute> routes, Authenticator authenticator) {
-    this.routes = routes;
+    this.routes =
+        routes.stream()
+            .map(route -> new SplitRoute(route, splitPath(route.pathTemplate())))
+            .toList();
     this.authenticator = authenticator;
   }
 
@@ -85,8 +111,10 @@ final class HttpRouter {
       if (request.uri().chars().anyMatch(character -> character > Byte.MAX_VALUE)) {
         throw new IllegalArgumentException("non-ASCII characters must be percent-encoded UTF-8");
       }
-      for (HttpRoute route : routes) {
-        Optional<Map<String, String>> parameters = route.matchPath(uri.rawPath());
+      List<String> segments = splitPath(uri.rawPath());
+      for (SplitRoute candidate : routes) {
+        HttpRoute route = candidate.route();
+        Optional<Map<String, String>> parameters = candidate.matchPath(segments);
         if (parameters.isEmpty()) {
           continue;
         }
@@ -107,6 +135,10 @@ final class HttpRouter {
     }
     throw new HttpException(
         405, "method_not_allowed", uri.rawPath() + " supports only " + allowedMethods);
+  }
+
+  private static List<String> splitPath(String path) {
+    return List.of(path.split("/", -1));
   }
 
   /** Returns the query's values by name, in any letter case. */
