@@ -37,12 +37,6 @@ final class ProduceHandler {
   /** The memory of a batch's objects here and in its call. */
   private static final int BATCH_OVERHEAD_BYTES = 512;
 
-  /** An idempotent producer has at most this many unanswered requests on a connection. */
-  private static final int MAX_IN_FLIGHT_COUNT = 5;
-
-  /** The Java client closes a batch before the record that would exceed its default of 16 KiB. */
-  private static final int FULL_BATCH_BYTES = 12 << 10;
-
   /** A request with unfinished batches. */
   private static final class Request {
     final ProduceResponseData response = new ProduceResponseData();
@@ -54,8 +48,6 @@ final class ProduceHandler {
 
     /** Starts at 1, so that the request cannot end while its batches are being added. */
     int openCount = 1;
-
-    boolean hasFullBatch;
 
     Request(Consumer<ProduceResponseData> responder, long startNanos, int timeoutMillis) {
       this.responder = responder;
@@ -159,10 +151,6 @@ final class ProduceHandler {
       return;
     }
     request.openCount++;
-    request.hasFullBatch |= partition.records().sizeInBytes() >= FULL_BATCH_BYTES;
-    if (hasBacklog()) {
-      lane.reportBacklog();
-    }
     pendingBytes += byteCount;
     lane.addBatch(
         batch,
@@ -174,15 +162,6 @@ final class ProduceHandler {
           }
           finishPart(request);
         });
-  }
-
-  /**
-   * Returns whether the client's window limits its rate. At the latency of ticks, a Java client
-   * would then need minutes to catch up. See journal/kafka-port.md.
-   */
-  private boolean hasBacklog() {
-    return requests.size() >= MAX_IN_FLIGHT_COUNT
-        && requests.stream().allMatch(request -> request.hasFullBatch);
   }
 
   private KafkaBatch decodeBatch(Caller caller, Topic topic, PartitionProduceData partition) {

@@ -76,8 +76,6 @@ final class RelayLane {
   /** The lowest batch of each stream that has got a retriable refusal, and has not come again. */
   private final Map<StreamKey, Position> refusalsByStream = new HashMap<>();
 
-  private boolean hasBacklog;
-
   /** {@code progressListener} runs after each series of completions. */
   RelayLane(
       KafkaPort port,
@@ -105,11 +103,6 @@ final class RelayLane {
     port.scheduleLane(this, topic);
   }
 
-  /** Has the queued batches and all earlier ones checkpointed without waiting for a tick. */
-  void reportBacklog() {
-    hasBacklog = true;
-  }
-
   /** Asks the client to repeat {@code batch}. */
   void refuseBatch(KafkaBatch batch, Completion completion, String message) {
     if (refusalsByStream.size() >= MAX_REFUSED_STREAM_COUNT) {
@@ -134,7 +127,6 @@ final class RelayLane {
       startCall(call);
     }
     queuedEntries.clear();
-    hasBacklog = false;
   }
 
   /** Ends every unfinished batch with a retriable error. Its records may still be stored. */
@@ -168,11 +160,7 @@ final class RelayLane {
     port.startCall(
         topic,
         new KafkaRelayRequest(
-            relay,
-            producerName,
-            retryMillis,
-            hasBacklog,
-            call.entries.stream().map(Entry::batch).toList()),
+            relay, producerName, retryMillis, call.entries.stream().map(Entry::batch).toList()),
         call.response,
         () -> finishCall(call));
   }

@@ -26,7 +26,6 @@ import dev.gtflow.simulator.Simulator;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,7 +51,6 @@ import org.junit.jupiter.api.Test;
 /** Single rules of the Kafka port, in virtual time. */
 class KafkaSessionTest {
   private static final int BASE_TIMESTAMP_OFFSET = 27;
-  private static final int WINDOW_COUNT = 11;
   private static final Key<String> KEY = Key.ofString("key");
   private static final String LINES = "job.lines";
 
@@ -76,17 +74,6 @@ class KafkaSessionTest {
     assertThat(sendLines(0, 1, "a,2", "a,3")).isEqualTo(Errors.INVALID_RECORD);
 
     assertThat(readSink("copies")).containsExactly("a,1", "a,2");
-  }
-
-  @Test
-  void acknowledgesAFullWindowOfFullBatchesWithoutWaitingForATick() {
-    assertThat(sendLines(0, 0, "a,1")).isEqualTo(Errors.NONE);
-
-    long smallNanos = measureWindows(1, 1 << 10);
-    long fullNanos = measureWindows(1 + 5 * WINDOW_COUNT, 15 << 10);
-
-    assertThat(fullNanos).isLessThan(smallNanos / 3);
-    assertThat(readSink("copies")).hasSize(1 + 10 * WINDOW_COUNT);
   }
 
   @Test
@@ -332,25 +319,6 @@ class KafkaSessionTest {
 
   private KafkaLink connect(SimulatedNode node, String token) {
     return new KafkaLink(simulator, KafkaLink.Port.start(node, random), random, token);
-  }
-
-  /** Returns the median time until five concurrent batches of one record are acknowledged. */
-  private long measureWindows(int firstSequence, int recordBytes) {
-    SimpleRecord record = createRecord("a", "a," + "x".repeat(recordBytes));
-    List<Long> durations = new ArrayList<>();
-    for (int window = 0; window < WINDOW_COUNT; window++) {
-      long startNanos = simulator.nowNanos();
-      CompletableFuture<?>[] calls = new CompletableFuture<?>[5];
-      for (int index = 0; index < calls.length; index++) {
-        MemoryRecords batch = createBatch(0, firstSequence + 5 * window + index, record);
-        calls[index] =
-            startCall(
-                KafkaLink.createProduceRequest(LINES, Map.of(0, batch)), KafkaLink.PRODUCE_VERSION);
-      }
-      simulator.await(CompletableFuture.allOf(calls), TIMEOUT);
-      durations.add(simulator.nowNanos() - startNanos);
-    }
-    return durations.stream().sorted().toList().get(WINDOW_COUNT / 2);
   }
 
   private Errors sendLines(int epoch, int sequence, String... lines) {

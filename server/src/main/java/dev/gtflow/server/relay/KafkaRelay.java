@@ -64,7 +64,9 @@ final class KafkaRelay {
               run.batches().stream().map(KafkaBatch::records).toList()));
     }
     return admission.submitCall(
-        request.producerName(), parts, (call, records) -> serveCall(call, request, runs, records));
+        request.producerName(),
+        parts,
+        (call, records) -> serveCall(call, request.batches().size(), runs, records));
   }
 
   /** A run ends at the wrap, so that unkeyed records get the same routing hash in any run. */
@@ -86,9 +88,8 @@ final class KafkaRelay {
   }
 
   private void serveCall(
-      Call<Response> call, KafkaRelayRequest request, List<Run> runs, List<RecordBuffer> records) {
-    List<Outcome> outcomes =
-        new ArrayList<>(Collections.nCopies(request.batches().size(), Outcome.STORED));
+      Call<Response> call, int batchCount, List<Run> runs, List<RecordBuffer> records) {
+    List<Outcome> outcomes = new ArrayList<>(Collections.nCopies(batchCount, Outcome.STORED));
     Map<String, Long> endNumbersByStreamId = new LinkedHashMap<>();
     for (int runIndex = 0; runIndex < runs.size(); runIndex++) {
       Run run = runs.get(runIndex);
@@ -108,11 +109,7 @@ final class KafkaRelay {
         }
       }
     }
-    if (request.hasBacklog()) {
-      outbox.flushRecords();
-    } else {
-      call.flushIfBulk();
-    }
+    call.flushIfBulk();
     Runnable respond = () -> call.response.complete(new Response(context.getEpoch(), outcomes));
     // Stored records stay stored, but a superseded relay's refusal could be false.
     awaitStreams(

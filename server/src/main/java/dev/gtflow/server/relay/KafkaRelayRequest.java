@@ -14,15 +14,10 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param producerName names the client in the status
  * @param retryMillis how long the client may take to leave a node that has stopped answering
- * @param hasBacklog whether the client has more records, which wait for these acknowledgments
  */
 @MessageType(id = 431)
 public record KafkaRelayRequest(
-    SourcePartition partition,
-    String producerName,
-    int retryMillis,
-    boolean hasBacklog,
-    List<KafkaBatch> batches)
+    SourcePartition partition, String producerName, int retryMillis, List<KafkaBatch> batches)
     implements Message {
   /** What became of a batch. A refusal stores nothing. */
   public enum Outcome {
