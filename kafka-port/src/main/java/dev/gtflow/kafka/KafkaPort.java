@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.auth.Authenticator;
+import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.metrics.Counter;
@@ -14,12 +15,15 @@ import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.server.Node;
 import dev.gtflow.server.relay.KafkaRelayRequest;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,13 +36,19 @@ public final class KafkaPort {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaPort.class);
 
   /**
-   * Batches wait this long for others, so that they share one call and one wake-up of each loop.
+   * A connection's batches wait this long for its further requests, so that they share one call.
+   * The Java client sends its window of five requests 5 ms apart.
    */
-  private static final long LINGER_NANOS = MILLISECONDS.toNanos(10);
+  private static final long LINGER_NANOS = MILLISECONDS.toNanos(30);
+
+  /** Lanes that become due within this part of their linger share one wake-up of each loop. */
+  private static final int WAKE_UPS_PER_LINGER = 4;
 
   private static final int LINGERS_PER_LATENCY_TARGET = 20;
   private static final long REVIEW_NANOS = MILLISECONDS.toNanos(500);
   private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(10);
+
+  private record SendTime(long earliestNanos, long latestNanos) {}
 
   final EventLoop loop;
   final EventLoop mainLoop;
@@ -56,9 +66,10 @@ public final class KafkaPort {
   private final Map<String, MemoryBudget> memoryByJobName = new HashMap<>();
 
   private final Set<KafkaSession> sessions = new LinkedHashSet<>();
-  private final Set<RelayLane> scheduledLanes = new LinkedHashSet<>();
+  private final Map<RelayLane, SendTime> sendTimesByLane = new LinkedHashMap<>();
   private List<Runnable> mainLoopActions = new ArrayList<>();
   private long sendNanos = Long.MAX_VALUE;
+  private Cancellable sendTimer = Cancellable.NONE;
   private long nextWarningNanos = Long.MIN_VALUE;
   private boolean isReviewScheduled;
 
@@ -123,20 +134,20 @@ public final class KafkaPort {
     }
   }
 
-  /** Has {@code lane} send its batches soon, together with all others. */
-  void scheduleLane(RelayLane lane, Topic topic) {
-    scheduledLanes.add(lane);
+  /** Has {@code lane} send its batches soon. It lingers only if more {@code mayFollow}. */
+  void scheduleLane(RelayLane lane, Topic topic, boolean mayFollow) {
     long lingerNanos =
         topic.latencyMillis() == 0
             ? LINGER_NANOS
             : Math.min(
                 LINGER_NANOS,
                 MILLISECONDS.toNanos(topic.latencyMillis()) / LINGERS_PER_LATENCY_TARGET);
-    long dueNanos = loop.nowNanos() + lingerNanos;
-    if (dueNanos < sendNanos) {
-      sendNanos = dueNanos;
-      loop.schedule(lingerNanos, this::sendBatches);
-    }
+    long stepNanos = lingerNanos / WAKE_UPS_PER_LINGER;
+    long earliestNanos = loop.nowNanos() + (mayFollow ? lingerNanos - stepNanos : 0);
+    SendTime time = new SendTime(earliestNanos, earliestNanos + stepNanos);
+    sendTimesByLane.merge(
+        lane, time, BinaryOperator.minBy(Comparator.comparingLong(SendTime::latestNanos)));
+    scheduleSend(time.latestNanos());
   }
 
   /** Completes {@code response}, and then runs {@code listener} on the port's loop. */
@@ -174,10 +185,28 @@ public final class KafkaPort {
     mainLoop.execute(() -> response.cancel(false));
   }
 
+  private void scheduleSend(long dueNanos) {
+    if (dueNanos < sendNanos) {
+      sendNanos = dueNanos;
+      sendTimer.cancel();
+      sendTimer = loop.schedule(Math.max(0, dueNanos - loop.nowNanos()), this::sendBatches);
+    }
+  }
+
   private void sendBatches() {
+    long nowNanos = Math.max(sendNanos, loop.nowNanos());
     sendNanos = Long.MAX_VALUE;
-    scheduledLanes.forEach(RelayLane::sendBatches);
-    scheduledLanes.clear();
+    sendTimesByLane.forEach(
+        (lane, time) -> {
+          if (time.earliestNanos() <= nowNanos) {
+            lane.sendBatches();
+          }
+        });
+    sendTimesByLane.values().removeIf(time -> time.earliestNanos() <= nowNanos);
+    sendTimesByLane.values().stream()
+        .mapToLong(SendTime::latestNanos)
+        .min()
+        .ifPresent(this::scheduleSend);
     List<Runnable> actions = mainLoopActions;
     mainLoopActions = new ArrayList<>();
     mainLoop.execute(() -> actions.forEach(Runnable::run));

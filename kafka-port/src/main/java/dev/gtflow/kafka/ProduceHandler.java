@@ -37,6 +37,9 @@ final class ProduceHandler {
   /** The memory of a batch's objects here and in its call. */
   private static final int BATCH_OVERHEAD_BYTES = 512;
 
+  /** An idempotent producer has at most this many unanswered requests on a connection. */
+  private static final int MAX_IN_FLIGHT_COUNT = 5;
+
   /** A request with unfinished batches. */
   private static final class Request {
     final ProduceResponseData response = new ProduceResponseData();
@@ -154,6 +157,7 @@ final class ProduceHandler {
     pendingBytes += byteCount;
     lane.addBatch(
         batch,
+        /* mayOthersFollow= */ requests.size() < MAX_IN_FLIGHT_COUNT,
         (error, message) -> {
           memory.releaseBytes(byteCount);
           pendingBytes -= byteCount;

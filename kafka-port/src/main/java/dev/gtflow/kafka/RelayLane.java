@@ -92,7 +92,7 @@ final class RelayLane {
     this.progressListener = progressListener;
   }
 
-  void addBatch(KafkaBatch batch, Completion completion) {
+  void addBatch(KafkaBatch batch, boolean mayOthersFollow, Completion completion) {
     Position refused = refusalsByStream.get(batch.stream());
     boolean isOldest = false;
     if (refused != null && !refused.precedes(new Position(batch))) {
@@ -100,7 +100,7 @@ final class RelayLane {
       isOldest = refused.equals(new Position(batch)) && !hasUnfinishedBatch(batch.stream());
     }
     queuedEntries.add(new Entry(isOldest ? batch.markOldest() : batch, completion));
-    port.scheduleLane(this, topic);
+    port.scheduleLane(this, topic, mayOthersFollow);
   }
 
   /** Asks the client to repeat {@code batch}. */
@@ -189,7 +189,7 @@ final class RelayLane {
       orderedCalls.clear();
       queuedEntries.clear();
       queuedEntries.addAll(entries);
-      port.scheduleLane(this, topic);
+      port.scheduleLane(this, topic, /* mayFollow= */ false);
     }
     progressListener.run();
   }
