@@ -5,6 +5,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.metrics.PhaseTimer;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.runtime.checkpoint.Checkpointer;
 import dev.gtflow.runtime.checkpoint.Committer;
 import dev.gtflow.runtime.monitor.CommitTiming;
@@ -39,6 +40,10 @@ final class CommitScheduler {
   private CompletableFuture<Void> nextCommit = new CompletableFuture<>();
   private long firstChangeNanos = TaskMonitor.NO_CHANGE;
   private boolean isCommitDue;
+
+  /** Whether a flush has returned {@link #nextCommit}. */
+  private boolean isNextCommitAwaited;
+
   private long commitCount;
 
   /** Runs while all changes are ones that {@link Committer#canDeferChanges} lets wait. */
@@ -78,7 +83,11 @@ final class CommitScheduler {
   CompletableFuture<Void> flush() {
     isDeferralDisabled = true;
     requestCommit();
-    return committer.hasChanges() ? nextCommit : lastCommit;
+    if (!committer.hasChanges()) {
+      return lastCommit;
+    }
+    isNextCommitAwaited = true;
+    return nextCommit;
   }
 
   boolean isCommitInFlight() {
@@ -107,6 +116,13 @@ final class CommitScheduler {
       isCommitDue = false;
       isDeferralDisabled &= isCommitInFlight();
       firstChangeNanos = TaskMonitor.NO_CHANGE;
+      if (isNextCommitAwaited) {
+        // While the commit had to wait, a checkpoint of a single section has taken the changes, or
+        // a
+        // snapshot has ceased to be due. No further commit need follow.
+        CompletableFuture<Void> awaited = takeNextCommit();
+        Futures.reportFailure(lastCommit.thenRunAsync(() -> awaited.complete(null), loop));
+      }
       return;
     }
     boolean isFirstChange = firstChangeNanos == TaskMonitor.NO_CHANGE;
@@ -128,6 +144,13 @@ final class CommitScheduler {
     }
   }
 
+  private CompletableFuture<Void> takeNextCommit() {
+    CompletableFuture<Void> taken = nextCommit;
+    nextCommit = new CompletableFuture<>();
+    isNextCommitAwaited = false;
+    return taken;
+  }
+
   private void endDeferral() {
     deferralTimer = null;
     isDeferralDisabled = true;
@@ -142,9 +165,8 @@ final class CommitScheduler {
     committer.setTimeNanos(startNanos);
     CompletableFuture<Void> committed = committer.commit();
     captureTimer.recordNanos(loop.nowNanos() - startNanos);
-    CompletableFuture<Void> result = nextCommit;
+    CompletableFuture<Void> result = takeNextCommit();
     lastCommit = result;
-    nextCommit = new CompletableFuture<>();
     inFlightChangeNanos.add(firstChangeNanos);
     inFlightStartNanos.add(loop.nowNanos());
     timing =

@@ -359,6 +359,10 @@ public final class Task implements TaskContext, ChannelContext {
   private void reportSuspension(String cause) {
     LOG.error("task {} of job {} is suspended: {}", spec.id(), spec.job().name(), cause);
     flushes.failFlushes(createNotProcessingError());
+    if (isClosed()) {
+      // The closure has already had its turn if the failure is in the present pass.
+      loop.execute(() -> {});
+    }
   }
 
   private RequestException createNotProcessingError() {

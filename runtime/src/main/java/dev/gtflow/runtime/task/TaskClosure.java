@@ -104,7 +104,7 @@ final class TaskClosure {
       state = State.RESTORING;
     } else if (lifecycle.isActive()) {
       state = State.FLUSHING;
-      Futures.reportFailure(commits.get().flush().thenRun(this::freezeState));
+      Futures.reportFailure(commits.get().flush().thenRun(this::finishFlush));
     } else {
       freezeState();
     }
@@ -120,6 +120,10 @@ final class TaskClosure {
 
   /** Called after every action of a restored task. */
   void makeProgress(CommitScheduler commits) {
+    if (!lifecycle.isActive()) {
+      // A failed task starts no further commit, so its last checkpoint is the final one.
+      finishFlush();
+    }
     if (state != State.FROZEN || commits.isCommitInFlight()) {
       return;
     }
@@ -143,6 +147,12 @@ final class TaskClosure {
     if (parts.findChain().isPresent()) {
       parts.closeChain();
       epoch.loop().executeOnMainLoop(epoch.host()::removeChainGauges);
+    }
+  }
+
+  private void finishFlush() {
+    if (state == State.FLUSHING) {
+      freezeState();
     }
   }
 
