@@ -3,7 +3,6 @@ package dev.gtflow.runtime.chain;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
-import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.internal.graph.Channel;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
@@ -46,11 +45,11 @@ public final class EncodedRecords implements RecordInspector {
       Object record =
           codec.readRecord(decoder.reset(bytes.array(), bytes.offset(), bytes.length()));
       Text key =
-          Invocation.encodeKey(
+          KeyEncoding.encodeKey(
               receiverCode.keySelectors().get(channel.inputIndex()).apply(record),
               Objects.requireNonNull(receiverCode.keyCodec()),
               keyEncoder);
-      return Partitioner.computeRoutingHash(key.getArray(), key.getOffset(), key.getLength());
+      return KeyEncoding.computeRoutingHash(key);
     } catch (Exception e) {
       // Any receiver fails on this record in the same way, so it may go to any.
       return 0;

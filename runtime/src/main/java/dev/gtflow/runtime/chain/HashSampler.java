@@ -2,7 +2,6 @@ package dev.gtflow.runtime.chain;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Encoder;
-import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.protocol.range.HashRange;
 import java.util.Arrays;
@@ -68,12 +67,12 @@ final class HashSampler {
     for (int index = 0; index < count; index++) {
       Text key;
       try {
-        key = Invocation.encodeKey(keys[random.nextInt(keys.length)], keyCodec, keyEncoder);
+        key = KeyEncoding.encodeKey(keys[random.nextInt(keys.length)], keyCodec, keyEncoder);
       } catch (RuntimeException e) {
         // The codec may be job code, and a statistic must not fail the record.
         return;
       }
-      addHash(Partitioner.computeRoutingHash(key.getArray(), key.getOffset(), key.getLength()));
+      addHash(KeyEncoding.computeRoutingHash(key));
     }
   }
 

@@ -4,7 +4,6 @@ import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Encodings;
-import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.codec.Utf8;
 import dev.gtflow.api.internal.graph.SinkLink;
@@ -139,17 +138,7 @@ final class Invocation {
 
   /** Returns a view of the key's record form that is valid until the next call. */
   Text encodeKey(Object key, Codec<Object> keyCodec) {
-    return encodeKey(key, keyCodec, keyEncoder);
-  }
-
-  @SuppressWarnings("ReferenceEquality") // Only this instance is known to copy the bytes unchanged.
-  static Text encodeKey(Object key, Codec<Object> keyCodec, Encoder keyEncoder) {
-    if (key instanceof Text text && Codecs.TEXT == (Codec<?>) keyCodec) {
-      return text;
-    }
-    keyEncoder.reset();
-    keyCodec.writeRecord(keyEncoder, key);
-    return Text.wrap(keyEncoder.getArray(), 0, keyEncoder.getLength());
+    return KeyEncoding.encodeKey(key, keyCodec, keyEncoder);
   }
 
   void addBufferedInput(BufferedEmitter input) {
@@ -233,9 +222,7 @@ final class Invocation {
           "key %s is not valid UTF-8, so readers could not tell it from similar keys; convert the input to UTF-8"
               .formatted(Encodings.formatBytes(encodedKey.toByteArray())));
     }
-    int routingHash =
-        Partitioner.computeRoutingHash(
-            encodedKey.getArray(), encodedKey.getOffset(), encodedKey.getLength());
+    int routingHash = KeyEncoding.computeRoutingHash(encodedKey);
     if (!hashRange.containsHash(routingHash)) {
       throw createForeignKeyException(key, partition, foreignKeyRule);
     }

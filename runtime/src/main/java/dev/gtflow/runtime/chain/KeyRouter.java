@@ -96,8 +96,8 @@ final class KeyRouter implements ToIntFunction<Object> {
   public int applyAsInt(Object record) {
     int hash;
     try {
-      Text key = Invocation.encodeKey(keySelector.apply(record), keyCodec, keyEncoder);
-      hash = Partitioner.computeRoutingHash(key.getArray(), key.getOffset(), key.getLength());
+      Text key = KeyEncoding.encodeKey(keySelector.apply(record), keyCodec, keyEncoder);
+      hash = KeyEncoding.computeRoutingHash(key);
     } catch (Exception e) {
       return routeInvalidRecord(record, e, senderIndex % receivers.getCount(), true);
     }

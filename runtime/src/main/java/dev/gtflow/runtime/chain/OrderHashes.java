@@ -3,7 +3,6 @@ package dev.gtflow.runtime.chain;
 import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.api.codec.CodecException;
-import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.internal.graph.Channel;
 import dev.gtflow.api.internal.graph.KeyExtractor;
@@ -52,7 +51,7 @@ final class OrderHashes {
     }
     Text key =
         invocation.encodeKey(invocation.getActiveKey(), requireNonNull(invocation.activeKeyCodec));
-    return Partitioner.computeRoutingHash(key.getArray(), key.getOffset(), key.getLength());
+    return KeyEncoding.computeRoutingHash(key);
   }
 
   /** A record without a valid key can only cause a dead letter. */

@@ -112,7 +112,7 @@ final class SenderMarks {
     return true;
   }
 
-  /** An earlier release stores marks without tags, which would count after any upgrade. */
+  /** Earlier releases stored marks without tags. Such a mark would still count after an upgrade. */
   void storeTags(EntryWriter writer) {
     sendersByPartition.forEach(
         (partition, sender) -> writer.writeEntry(channelName + TAG_SUFFIX, partition, sender.tag));

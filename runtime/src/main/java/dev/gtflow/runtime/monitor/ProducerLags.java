@@ -36,7 +36,7 @@ public final class ProducerLags {
     if (commitLagMillis >= SLOW_COMMIT_MILLIS) {
       return "its task's checkpoints are slow";
     }
-    // A relay measures only how long it has held a request's records.
+    // A relay task measures only how long it has held a request's records.
     return isRelay
         ? "it waits for a stalled or slow task of the source"
         : "the producer or its network link is slow";

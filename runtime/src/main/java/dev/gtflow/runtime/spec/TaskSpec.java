@@ -18,7 +18,7 @@ import java.util.Optional;
 /**
  * What one epoch of a task runs. It never changes during the epoch.
  *
- * @param plan the job's current plan, which has no chain for a relay or for a retired group
+ * @param plan the job's current plan, which has no chain for a relay task or for a retired group
  */
 public record TaskSpec(
     TaskId id,
@@ -58,7 +58,7 @@ public record TaskSpec(
     return job.state() == JobState.IMPORTING ? applyChange(job) : job;
   }
 
-  /** Returns the chain to run, which a relay or a read-only task does not have. */
+  /** Returns the chain to run, which a relay task or a read-only task does not have. */
   public Optional<ChainPlan> findActiveChain() {
     return job.state() == JobState.STOPPED ? Optional.empty() : plan.findChain(group.id());
   }

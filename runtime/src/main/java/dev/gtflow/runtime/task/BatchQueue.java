@@ -28,7 +28,10 @@ final class BatchQueue implements InputQueue {
   private final Deque<Batch> batches = new ArrayDeque<>();
   private final WaitTracker waits = new WaitTracker();
 
-  /** By sender, in the order of their turns. Empty whenever {@link #batches} is. */
+  /**
+   * Bulk batches, and their senders' later ones, which wait until no other batch does. The senders
+   * are in the order of their turns. Empty whenever {@link #batches} is.
+   */
   private final Map<String, Deque<Batch>> bulkBatchesBySender = new LinkedHashMap<>();
 
   /** The unconsumed records of the first batch, or of several joined ones. */

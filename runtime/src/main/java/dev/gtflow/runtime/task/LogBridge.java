@@ -14,7 +14,10 @@ final class LogBridge implements TaskLog {
   /** Above a client's longest timeout, so the waiting queries have been abandoned. */
   private static final long QUERY_STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** The log keeps the shards of this much input anyway. Those of more would add to the heap. */
+  /**
+   * Up to this many pending bytes, the task's loop encodes entries into shards, which the log would
+   * hold at once anyway. Later entries wait unencoded, since their shards would add to the heap.
+   */
   private static final long MAX_CODED_BYTES = 8 << 20;
 
   private final Log log;

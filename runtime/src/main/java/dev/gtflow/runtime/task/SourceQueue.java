@@ -10,7 +10,10 @@ import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 
-/** Tracks how long a source's input waits, at its producers and in its queue. */
+/**
+ * The queue of a source. It tracks how long input waits there and at its producers, from which the
+ * {@link InputCutoff} follows.
+ */
 final class SourceQueue implements InputQueue {
   /** A producer with a backlog sends at least this often, unless the queue is stalled. */
   private static final long REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(4);

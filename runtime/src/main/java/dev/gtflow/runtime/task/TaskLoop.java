@@ -22,7 +22,7 @@ public final class TaskLoop implements EventLoop {
   private List<Runnable> outbox = new ArrayList<>();
   private volatile boolean isClosed;
 
-  /** Ends the present or latest {@link #awaitCompletion}. */
+  /** Completed by a stop, to end the {@link #awaitCompletion} that may block the loop. */
   private volatile CompletableFuture<Void> wakeUp = CompletableFuture.completedFuture(null);
 
   TaskLoop(EventLoop loop, EventLoop mainLoop, Runnable afterEachAction) {
