@@ -25,7 +25,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -41,8 +40,8 @@ public record ChainedJobs(Runnable onRecord) implements Job {
   public static final String UPSTREAM_PARAMETER = "isUpstream";
 
   /**
-   * Makes the lines JSON. The source's tasks then do not know the keys, so the consumer selects
-   * them.
+   * Makes the lines JSON that the producers parse. Sinks behind the source then store no hashes, so
+   * the consumer runs its key selector.
    */
   public static final String JSON_PARAMETER = "isJson";
 
@@ -74,7 +73,6 @@ public record ChainedJobs(Runnable onRecord) implements Job {
 
   public static final Codec<Result> RESULTS = Codecs.ofRecord(Result.class);
 
-  private static final Pattern JSON_SYNTAX = Pattern.compile("\"\\w+\":|[{}\"]");
   private static final Key<String> KEY = Key.ofString("key");
   private static final Key<String> GROUP = Key.ofString("group");
   private static final Guarantee<KeyOrdered, ExactlyOnce> BY_KEY =
@@ -93,8 +91,12 @@ public record ChainedJobs(Runnable onRecord) implements Job {
   /** The first version. */
   public record PlainEntry(String key, long sequence, long timeMillis) implements Entry {
     public static PlainEntry parseLine(String line) {
-      String[] fields = JSON_SYNTAX.matcher(line).replaceAll("").split(",", -1);
+      String[] fields = line.split(",", -1);
       return new PlainEntry(fields[0], Long.parseLong(fields[1]), Long.parseLong(fields[2]));
+    }
+
+    Text formatLine() {
+      return Text.of(key + "," + sequence + "," + timeMillis);
     }
 
     String formatJson() {
@@ -147,14 +149,17 @@ public record ChainedJobs(Runnable onRecord) implements Job {
     boolean isJson = parameters.getBoolean(JSON_PARAMETER, false);
     if (parameters.getBoolean(UPSTREAM_PARAMETER, false)) {
       defineUpstream(
-          isJson
-              ? pipeline.readLines(SOURCE, RecordFormat.ofJson(PlainEntry.class), KEY, "key")
-              : pipeline.readLines(SOURCE, KEY, ',', 0),
-          codec,
-          converter);
+          isJson ? readJson(pipeline) : pipeline.readLines(SOURCE, KEY, ',', 0), codec, converter);
     } else {
       defineConsumer(pipeline, codec);
     }
+  }
+
+  private static Flow<Text, KeyOrdered, ExactlyOnce> readJson(Pipeline pipeline) {
+    return pipeline
+        .readRecords(
+            SOURCE, RecordFormat.ofJson(PlainEntry.class).withProducerParsing(), KEY, "key")
+        .map("format", Codecs.TEXT, PlainEntry::formatLine);
   }
 
   private <T extends Entry> void defineUpstream(
