@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.guard;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
@@ -11,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -29,6 +31,7 @@ public final class HeapRecovery {
   private static final Duration COMPILATION_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration COLLECTION_INTERVAL = Duration.ofMillis(250);
   private static final long MAX_HEAP_BYTES = getAllocatableBytes();
+  private static final double EXHAUSTED_FRACTION = 0.97;
   private static final long MAX_USED_BYTES = MAX_HEAP_BYTES / 100 * 93;
 
   /** In its other full collections, the serial collector leaves up to 5% of dead objects. */
@@ -44,6 +47,12 @@ public final class HeapRecovery {
               "HeapDumpOnOutOfMemoryError",
               "OnOutOfMemoryError")
           .anyMatch(HeapRecovery::isOptionSet);
+
+  /** Those of the serial, parallel and G1 collectors. Concurrent ones have no full collections. */
+  private static final GarbageCollectorMXBean[] FULL_COLLECTORS =
+      ManagementFactory.getGarbageCollectorMXBeans().stream()
+          .filter(collector -> collector.getName().matches(".*MarkSweep.*|G1 Old Generation"))
+          .toArray(GarbageCollectorMXBean[]::new);
 
   private static volatile @Nullable Evictor evictor;
 
@@ -63,6 +72,7 @@ public final class HeapRecovery {
   private record Measurement(long jobId, long heldBytes, long remainingBytes) {}
 
   private final Semaphore requests = new Semaphore(0);
+  private final AtomicLong fullCollectionCount = new AtomicLong();
 
   private HeapRecovery() {}
 
@@ -77,7 +87,28 @@ public final class HeapRecovery {
     Thread thread = new Thread(() -> recovery.serveRequests(haltHandler), "gtflow-heap-recovery");
     thread.setDaemon(true);
     thread.start();
+    HeapReserve.setCollectionListener(recovery::checkAfterCollection);
     return recovery;
+  }
+
+  /** Returns whether a heap with {@code usedBytes} after a full collection needs a recovery. */
+  static boolean isExhausted(long usedBytes) {
+    return usedBytes - HeapReserve.RESERVE_BYTES / 2 > EXHAUSTED_FRACTION * (double) MAX_HEAP_BYTES;
+  }
+
+  /**
+   * The notification of a collection must allocate. In a full heap it arrives only a dozen full
+   * collections later, so the tasks that cause them make this check too, which allocates nothing.
+   */
+  private void checkAfterCollection() {
+    long count = 0;
+    for (GarbageCollectorMXBean collector : FULL_COLLECTORS) {
+      count += collector.getCollectionCount();
+    }
+    if (fullCollectionCount.getAndSet(count) != count && isExhausted(getUsedBytes())) {
+      HeapReserve.releaseReserve();
+      requestIfNeeded();
+    }
   }
 
   void requestIfNeeded() {

@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.guard;
 
 import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -21,7 +22,26 @@ public final class HeapReserve {
   /** Null in a JVM that is no node. */
   private static volatile @Nullable SoftReference<byte[][]> reserve;
 
+  /** Any collection clears it, so that tasks need to look at the heap only after one. */
+  private static volatile WeakReference<Object> collectionSentinel = new WeakReference<>(null);
+
+  private static volatile Runnable collectionListener = () -> {};
+
   private HeapReserve() {}
+
+  /** {@code listener} runs on the first task thread that continues after a garbage collection. */
+  static void setCollectionListener(Runnable listener) {
+    collectionListener = listener;
+  }
+
+  /** Like {@link #isReleased}, but first lets the listener release the reserve. */
+  static boolean mustTasksWait() {
+    if (collectionSentinel.refersTo(null)) {
+      collectionListener.run();
+      collectionSentinel = new WeakReference<>(new Object());
+    }
+    return isReleased();
+  }
 
   /** Also marks the reserve as used, so that the JVM does not release it for its age. */
   public static boolean isReleased() {
@@ -31,7 +51,7 @@ public final class HeapReserve {
 
   /** Blocks while the reserve is released, unless {@code isCancelled}. */
   public static void awaitRecovery(BooleanSupplier isCancelled) {
-    while (isReleased() && !isCancelled.getAsBoolean()) {
+    while (mustTasksWait() && !isCancelled.getAsBoolean()) {
       LockSupport.parkNanos(POLL_INTERVAL_NANOS);
     }
   }

@@ -26,7 +26,6 @@ public final class HeapWatchdog {
   private static final double MAX_RETAINED_FRACTION = 0.25;
 
   private static final double MAX_DEFINITION_FRACTION = 0.5;
-  private static final double EXHAUSTED_FRACTION = 0.97;
 
   /** The heap in use, its keyed state, and the thread's allocated bytes, early in a call. */
   private record Baseline(long callId, long usedBytes, long stateBytes, long allocatedBytes) {}
@@ -156,8 +155,7 @@ public final class HeapWatchdog {
             .mapToLong(pool -> pool.getValue().getUsed())
             .sum();
     boolean isFullCollection = collection.getGcAction().contains("major");
-    if (isFullCollection
-        && usedBytes - HeapReserve.RESERVE_BYTES / 2 > EXHAUSTED_FRACTION * (double) maxHeapBytes) {
+    if (isFullCollection && HeapRecovery.isExhausted(usedBytes)) {
       HeapReserve.releaseReserve();
     }
     if (usedBytes > 0) {

@@ -75,7 +75,7 @@ public final class JobThread {
 
   /** Blocks a task while the heap is full, and throws if its call must end meanwhile. */
   public static void awaitFreeHeap() {
-    if (HeapReserve.isReleased()) {
+    if (HeapReserve.mustTasksWait()) {
       findCurrent().filter(current -> current.task != null).ifPresent(JobThread::awaitRecovery);
     }
   }

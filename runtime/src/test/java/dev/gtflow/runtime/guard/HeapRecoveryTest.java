@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HeapRecoveryTest {
@@ -41,6 +42,29 @@ class HeapRecoveryTest {
       boolean isConsumed = HeapRecovery.isReserveConsumed(HeapRecovery.collectGarbage());
       Reference.reachabilityFence(chunks);
       System.out.print("wasReleased=" + wasReleased + " isConsumed=" + isConsumed);
+    }
+  }
+
+  /** Fills its heap in a JVM that gets no notifications, and prints whether a task would wait. */
+  static final class UnnotifiedProgram {
+    private UnnotifiedProgram() {}
+
+    public static void main(String[] arguments) {
+      long targetBytes = Runtime.getRuntime().maxMemory() / 100 * Integer.parseInt(arguments[0]);
+      List<byte[]> chunks = new ArrayList<>(1 << 13);
+      HeapRecovery.startThread(failure -> {});
+      for (long usedBytes = HeapRecovery.collectGarbage();
+          usedBytes < targetBytes;
+          usedBytes = HeapRecovery.getUsedBytes()) {
+        chunks.add(new byte[16 << 10]);
+        // Reading the reserve keeps the JVM from releasing it for its age.
+        HeapReserve.isReleased();
+      }
+      System.gc();
+      boolean wasReleased = HeapReserve.isReleased();
+      boolean mustWait = HeapReserve.mustTasksWait();
+      chunks.clear();
+      System.out.print("wasReleased=" + wasReleased + " mustWait=" + mustWait);
     }
   }
 
@@ -160,6 +184,13 @@ class HeapRecoveryTest {
   @Test
   void leakInTheFunctionsOfAJobWithItsOwnThreadIsFreed() throws Exception {
     assertThat(runProgram(RetainedClassesProgram.class, 20)).contains("blamed=leak");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"90, false", "99, true"})
+  void taskFindsAFullHeapBeforeTheNotification(int usedPercent, boolean mustWait) throws Exception {
+    assertThat(runProgram(UnnotifiedProgram.class, usedPercent))
+        .contains("wasReleased=false mustWait=" + mustWait);
   }
 
   @Test
