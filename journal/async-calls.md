@@ -29,7 +29,7 @@ It also carries calls that hold a mark through a migration, a split and a merge.
 
 ## Speed
 
-[The manual](../docs/guides/async-calls.md#speed) has the figures. The limit is slots divided by latency, 61,000 calls a second for 3 times 1,024 slots; an overloaded run finished about 58,000.
+[The manual](measurements-of-interfaces.md#asynchronous-calls) has the figures. The limit is slots divided by latency, 61,000 calls a second for 3 times 1,024 slots; an overloaded run finished about 58,000.
 
 The fleet job's chain took a median of 212 ns for each record before the change and 215 ns after it, in ten alternating runs of `ChainBenchmark` that ranged from 204 to 347 ns.
 

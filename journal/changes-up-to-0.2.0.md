@@ -301,14 +301,14 @@ A fix marked † needs format level 3: a new cluster, or `cluster finalize` on a
 - A false suspicion extends only the suspected node's failure timeout.
 - Failovers postpone rebalancing by at most a minute, unless they are large. Tasks that cannot commit move less often.
 - Nodes touch their initial heap when they start, so resident memory begins near its final level. They return freed native memory every 10 s.
-- `postgresql-sink` sends one array for each column, which is [faster](../docs/reference/clients.md#speed).
+- `postgresql-sink` sends one array for each column, which is [faster](measurements-of-interfaces.md#clients-and-connectors).
 
 ### Added
 
 - `--continue-from` [moves a sink connector](../docs/guides/connectors.md#replacing-a-job-table-or-topic) to another table or topic.
 - `kafka-source --skip-deleted` continues after Kafka's retention. The earlier advice, a new `--name`, repeated records.
 - `hot.standbys=true` keeps copies of large state on other nodes, for a faster failover.
-- `--param gtflow.dead-letters.STAGE=true` [passes a record that suspends a task](../docs/guides/operations.md#pass-a-record-that-suspends-a-task).
+- `--param gtflow.dead-letters.STAGE=true` [passes a record that suspends a task](../docs/guides/troubleshooting.md#pass-a-record-that-suspends-a-task).
 - `status` shows nodes that a client cannot reach, and recent failovers.
 - `KeyedContext.hasTimer` and `isResumePending`.
 - The build runs on JDK 25 without `-Dquick`.

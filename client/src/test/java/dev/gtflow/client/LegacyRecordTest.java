@@ -45,7 +45,9 @@ class LegacyRecordTest {
   }
 
   @Test
-  @KnownIssue(title = "Custom-codec records of 0.1.0 show a length byte", failurePattern = "AB-123")
+  @KnownIssue(
+      title = "Custom-codec records of the first release show a length byte",
+      failurePattern = "AB-123")
   void jsonOmitsTheLengthOfACustomCodec() {
     WireWriter records = new WireWriter();
     records.writeBytes(Bytes.wrap(CUSTOM_CODEC.encode("AB-123")));

@@ -23,7 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * The content of a node's configuration file; docs/reference/commands.md describes each key.
+ * The content of a node's configuration file; docs/reference/configuration.md describes each key.
  *
  * @param address where other processes reach this node
  * @param listenHost the local interface to bind

@@ -112,7 +112,7 @@ class ReaddedSourceTest {
 
   @Test
   @KnownIssue(
-      title = "A source that the previous release added again can skip HTTP input",
+      title = "A source that revision 72fef351 added again can skip HTTP input",
       failurePattern = "next sequence")
   void sourceReaddedByThePreviousReleaseForgetsItsHttpPositions() {
     readdSourceAtLevel2();

@@ -70,7 +70,7 @@ class RestoredRetentionTest {
 
   @Test
   @KnownIssue(
-      title = "A backup of the previous release makes an idle job's records younger",
+      title = "A backup of revision 72fef351 makes an idle job's records younger",
       failurePattern = "older")
   void recordsOfAnIdleJobKeepTheirAgeInABackupOfLevel2() {
     original.deployJob(Map.of());
