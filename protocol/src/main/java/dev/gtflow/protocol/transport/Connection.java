@@ -207,8 +207,8 @@ final class Connection {
       close(DisconnectCause.UNREACHABLE, result.remoteRefusal().get().reason());
     } else {
       boolean isClient = result.identity().address().isClient();
+      Sockets.enableKeepAlive(channel, isClient);
       if (isClient) {
-        Sockets.enableKeepAlive(channel);
         socket.enableThrottle();
       }
       socket.establish(network.getMemory().openAccount(isClient, this::closeForMemory));

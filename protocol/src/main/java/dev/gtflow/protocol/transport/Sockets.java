@@ -38,6 +38,9 @@ public final class Sockets {
 
   private static final int CLIENT_KEEPALIVE_SECONDS = 60;
 
+  /** Below the 30 s after which some gateways and tunnels drop the state of an idle path. */
+  private static final int NODE_KEEPALIVE_SECONDS = 20;
+
   private static final int CORES_PER_IO_LOOP = 4;
   private static final long HEAP_BYTES_PER_IO_LOOP = 256 << 20;
   private static final int MAX_IO_LOOP_COUNT = 16;
@@ -147,11 +150,16 @@ public final class Sockets {
     }
   }
 
-  /** Detects a vanished client, to which the node would otherwise never send again. */
-  static void enableKeepAlive(Channel channel) {
+  /**
+   * Detects a vanished client, to which the node would otherwise never send again. Many connections
+   * to nodes are idle until a failover, which must not wait for the network to set up their paths.
+   */
+  static void enableKeepAlive(Channel channel, boolean isPeerClient) {
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     if (channel instanceof EpollSocketChannel socket) {
-      socket.config().setTcpKeepIdle(CLIENT_KEEPALIVE_SECONDS);
+      socket
+          .config()
+          .setTcpKeepIdle(isPeerClient ? CLIENT_KEEPALIVE_SECONDS : NODE_KEEPALIVE_SECONDS);
     }
   }
 }
