@@ -43,7 +43,12 @@ public record JobInfo(
   }
 
   public Optional<TaskGroup> findGroup(int groupId) {
-    return groups.stream().filter(group -> group.id() == groupId).findAny();
+    for (TaskGroup group : groups) {
+      if (group.id() == groupId) {
+        return Optional.of(group);
+      }
+    }
+    return Optional.empty();
   }
 
   public TaskGroup getGroup(int groupId) {

@@ -17,6 +17,7 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -32,6 +33,15 @@ import org.slf4j.LoggerFactory;
 
 /** The {@link Environment} of a real process: threads, files and sockets. */
 public final class SystemEnvironment implements Environment, AutoCloseable {
+  /** Loaded on first use, since a client never needs the management classes. */
+  private static final class PausingCollectors {
+    // ZGC and Shenandoah report their concurrent phases as "Cycles".
+    static final List<GarbageCollectorMXBean> BEANS =
+        ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .filter(collector -> !collector.getName().endsWith("Cycles"))
+            .toList();
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(SystemEnvironment.class);
 
   /** Keyed state may take 40% of the heap, and the collector needs the rest. */
@@ -182,12 +192,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   @Override
   public long getCollectorPauseNanos() {
-    // ZGC and Shenandoah report their concurrent phases as "Cycles".
-    return TimeUnit.MILLISECONDS.toNanos(
-        ManagementFactory.getGarbageCollectorMXBeans().stream()
-            .filter(collector -> !collector.getName().endsWith("Cycles"))
-            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-            .sum());
+    long pauseMillis = 0;
+    for (GarbageCollectorMXBean collector : PausingCollectors.BEANS) {
+      pauseMillis += collector.getCollectionTime();
+    }
+    return TimeUnit.MILLISECONDS.toNanos(pauseMillis);
   }
 
   @Override
