@@ -9,7 +9,7 @@ Each test was seen to fail without its fix.
 
 | Bug | Cause | Fix | Test |
 |---|---|---|---|
-| On a node with large state, a change that replaces all tasks had to process its receivers' backlog first. In the test, that is 50 s of work | A task stored a backlog only below 3/4 of the state memory. That limit is older than the cache, which fills 7/8 | A backlog displaces cached keys, up to 3/4 of the memory for all backlogs and 15/16 in all | `BacklogReconfigurationTest.repartitioningCarriesABacklogWhileTheStateCacheIsFull`, which only accounts the other job's bytes and so evicts nothing |
+| On a node with large state, a change that replaces all tasks had to process its receivers' backlog first. In the test, that is about 90 s of work | A task stored a backlog only below 3/4 of the state memory. That limit is older than the cache, which fills 7/8 | A backlog displaces cached keys, up to 3/4 of the memory for all backlogs and 15/16 in all | `ReconfigurationTest.repartitioningCarriesABacklogBesideStateThatFillsTheCache` |
 | Each epoch whose operator factory threw leaked its store | A store registers with the node's `StateMemory` when it is created, and only a finished chain closed it. It kept the job's classes, and lowered every other store's allowance: after 15 resumes, an input's reserve had fallen from 8.4 to 6.0 MB | The store is closed | `BacklogReconfigurationTest.failedFactoryLeavesNoStoreRegistered` |
 | A split could pause its keys until the parent's next epoch | The parent waits for a flush. If that commit has to wait, as with four in flight, and the task is suspended meanwhile, it never starts | The last checkpoint is then the final one, as for a parent that was suspended earlier | `TaskClosureTest.becomesFinalIfItIsSuspendedFirst` |
 | Any flush could wait for a commit that never came, also that of a parent | While the commit waits, a checkpoint of a single section, such as a sink's retention, can take the only change | The flush then follows the last commit | `TaskClosureTest.becomesFinalIfASingleSectionStoresItsOnlyChange` |

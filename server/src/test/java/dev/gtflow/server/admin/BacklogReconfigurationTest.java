@@ -63,23 +63,6 @@ class BacklogReconfigurationTest {
         .isEqualTo(2 * (LINE_COUNT - chargeCount));
   }
 
-  /** The backlog would take 50 s to drain. */
-  @Test
-  void repartitioningCarriesABacklogWhileTheStateCacheIsFull() {
-    deployJob(Map.of("delayMillis", "100"));
-    sendLines(index -> "k" + index % 97);
-    for (String nodeId : List.of("a", "b", "c")) {
-      StateMemory memory = cluster.getNode(nodeId).getTaskHost().getStateMemory();
-      // Stands for any job with more state than memory.
-      memory.forJob("large").addBytes(memory.getCacheBytes() - memory.getLimitBytes() / 64);
-    }
-
-    repartitionJob(1);
-
-    isSlow.set(false);
-    assertThat(readCharges()).hasSize(LINE_COUNT).doesNotHaveDuplicates();
-  }
-
   @Test
   void failedFactoryLeavesNoStoreRegistered() {
     deployJob(Map.of());

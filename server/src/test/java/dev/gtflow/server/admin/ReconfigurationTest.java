@@ -31,6 +31,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -104,6 +105,20 @@ class ReconfigurationTest {
     sendLines(LINE_COUNT);
 
     readCharges(2 * LINE_COUNT);
+  }
+
+  /** The backlog would take 100 s to drain. */
+  @Test
+  void repartitioningCarriesABacklogBesideStateThatFillsTheCache() {
+    deployAndSend(Map.of("delayMillis", "150", "isShuffled", "false", "stateBytes", "700000"));
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    assertThat(
+            Stream.of("a", "b", "c").map(id -> cluster.getNode(id).getTaskHost().getStateMemory()))
+        .anyMatch(memory -> memory.getUsedBytes() > memory.getLimitBytes() / 4 * 3);
+
+    cluster.simulator.await(repartitionJob(2), Duration.ofSeconds(10));
+
+    readCharges(LINE_COUNT);
   }
 
   @Test
