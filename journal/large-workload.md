@@ -1,6 +1,26 @@
 # The large-state workload, and where the spilling store spent its time
 
-[Benchmark](../docs/reference/benchmark.md#large-state) describes the traffic. This entry has the decisions behind it, and the last measurement of the store that spilled keys to a local file.
+[Benchmark](../docs/reference/benchmark.md#large-state) has the presets. This entry has their traffic, the decisions behind it, and the last measurement of the store that spilled keys to a local file.
+
+## The traffic
+
+The presets have 20 gateways (`cluster`: 40) and a customer for every 100 trucks. `bench/slow-reads.c` simulates a slow disk.
+
+| Phase | Traffic |
+|---|---|
+| Fill | Each truck sends a whole window, in bursts of 64 events, at `--fill-rate`. Its events are a second of its own time apart, with noise in every field |
+| Warm-up and measurement | A sliding tenth of the trucks is busy, with rates that differ 31-fold, and is replaced within a minute. 2% of the events come from uniformly chosen trucks |
+| | 0.6% of the lines are duplicates of uniform age, 0.1% have an old `seq` and time with one changed field, and 0.1% are copies at the window's edge or beyond it |
+| | One event in a million parks its truck, which returns when its retirement has been read |
+| | Each minute one gateway is silent for 1 s, repeats its last 2 s under a new producer id, and sends its backlog at full speed. That backlog's latency counts from the reconnection |
+| | `--outage-gateways 0.3` does the same to 30% of the gateways for 5 minutes, and prints a `stall` line whose affected keys are their trucks |
+| End | All trucks park, and must retire |
+
+| Line | Definition |
+|---|---|
+| `remembered events` | The reference's count of distinct accepted events within their windows. With `--processes`, add those of all processes |
+| `disk of all nodes` | The size of their files, and `read_bytes` of their processes |
+| `peaks of one node` | The highest resident size plus page cache of its files, and the highest file size, sampled five times a second during the measurement |
 
 ## Checking 20 billion remembered events
 
