@@ -222,3 +222,9 @@ The limit is a p99 of about 0.4 s. Machines are 80% idle.
 2. **A new controller needs 0.9 s for its first verdict** after a kill, while 86 live or dead nodes are silent to it, and a dial to it takes over 1 s. Its one core runs the election, the handshakes and the probes in cold code. No profile confirms that.
 3. **The slowest restore decides a failover.** It ends 0.6 to 1.3 s after nine tenths of them, and output needs about 1.2 s more.
 4. Producers and readers are still direct. With four load machines they are half of a node's packets; with hundreds they would be nearly all.
+
+## Compilation on one core
+
+A local cluster of 64 servers showed that much of a main loop's time is profiled C1 code: with the thresholds of `one-core.options`, code that runs for each packet reaches the optimizing compiler after about 8 minutes, and code that runs for each tick never.
+Lower thresholds took a third off such a node. The questions for 400 machines: which thresholds are cheapest there, with each node running one of seven sets; what do they cost in a cold start and a failover;
+does a longer wait for late shards save syncs; do kept-alive idle connections shorten an election; and what does a new controller compute in its first second?

@@ -44,7 +44,7 @@ It is now a symptom like the others.
 ## Slow machines
 
 A slow node commits and answers in time, so the signals are its timers' delay, its commit time and the age of its producers' oldest record, each against the median.
-[docs/reference/scale.md](../docs/reference/scale.md#slow-machines) has the results. These were wrong at first, on nine real servers:
+[scale-0.1.0.md](scale-0.1.0.md#slow-machines) has the results. These were wrong at first, on nine real servers:
 
 | Finding | Change | Effect |
 |---|---|---|

@@ -43,7 +43,7 @@ A restore of 667,000 keys still takes 1.2 to 2.4 s, two thirds of it in row delt
 `34ed089`, `hot.standbys=true` keeps a planned move's copy running permanently. Its node follows from the metadata by rendezvous
 hashing, so the choice needs no message and survives an election. `HotStandbyTest` checks that an idle task's failover reads no entry from the log.
 
-In five kills each, it cut the median stall from 2.6 to 1.2 s; [Failover times](../docs/reference/failover.md#large-state) has both series.
+In five kills each, it cut the median stall from 2.6 to 1.2 s; [Failover times](failover-0.1.0.md) has both series.
 It stays off by default, because it loses elsewhere:
 
 - Without faults, the cluster needs 70% more memory and about 40% more CPU. The host was busier during that run, which adds to the latter.

@@ -1,7 +1,7 @@
 # Saturation at 100 machines
 
 [The first runs](thousand-machines.md) reached 21% of the rate per machine at 5, and the target is 70%. It is now
-[54%](../docs/reference/scale.md#saturation).
+[54%](scale-0.1.0.md#saturation).
 
 ## Packet budget
 

@@ -60,3 +60,19 @@ reach a lag of 3 s. None was built.
 
 With the default hot trucks, the p99 of acknowledgments is 640 ms in both versions. With `--hot-events 0` it was 400 ms, and that of `billing` 446 ms.
 The difference is one tick, so the largest batches probably miss theirs. The cause was not found.
+
+## Version 0.2.0
+
+On 5876c24a, 400 processes took 12.2, 12.9 and 14.5 cores in seconds 45 to 60. In [earlier runs](overlay.md#many-processes-on-one-machine) on another machine of that kind, 9acb93c8 took 9.4 and 10.3, and an intermediate revision 10.3 to 12.1. So this case has become slower, and no single change was found that did it.
+
+A tenth of that cluster (3 servers and 40 workers, 150,000 events/s, on busy cores, from second 45 on) gave these nanoseconds for an event in the workers:
+
+| Thread | User; system | In it |
+|---|---|---|
+| Main loops | 2,540; 550 | 58 wake-ups a second in each. Netty and system calls are 37%, decoding 9%, and the periodic load sample 8% |
+| Truck tasks | 2,340; 70 | Parsing and the operators are two thirds, and commits an eighth |
+| Ledger tasks | 390; 30 | |
+| Compilers; collectors | 380; 260 | |
+
+**What stands in the way of 5 cores,** which are 3,300 ns an event with the servers: the truck tasks alone take 2,400, ten times their cost in one warm JVM. A worker has only the C1 compiler, since 391 optimizing
+compilers would saturate the machine for minutes, and it processes 1,250 events at a time with cold caches. The profile is otherwise flat.
