@@ -17,7 +17,7 @@ emptiest: either it was never used, or its tasks have just left. Each bad choice
 | Hosts take three shares instead of two | 21.5 | 4.2 | 19.4 | 26.4 |
 | Sampled links (19ea79b) | 19.7 | 5.1 | 21.7 | 27.5 |
 
-At its default size of 100, the test had no output 90 s after the last kill on the old code. [docs/reference/scale.md](../docs/reference/scale.md) has the final figures.
+At its default size of 100, the test had no output 90 s after the last kill on the old code. [scale-0.1.0.md](scale-0.1.0.md) has the final figures.
 
 ## Options
 

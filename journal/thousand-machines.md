@@ -1,6 +1,6 @@
 # From 5 to 1,000 real machines
 
-The figures that still hold are in [docs/reference/scale.md](../docs/reference/scale.md). This is how they came about.
+The figures are in [scale-0.1.0.md](scale-0.1.0.md). This is how they came about.
 [saturation.md](saturation.md) and [broken-links.md](broken-links.md) continue it.
 
 ## Message budget
