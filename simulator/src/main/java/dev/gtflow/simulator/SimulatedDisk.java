@@ -95,7 +95,7 @@ public final class SimulatedDisk implements Disk {
   public void rename(String sourcePath, String targetPath) throws IOException {
     beginChange(targetPath);
     List<String> paths =
-        files.keySet().stream()
+        files.subMap(sourcePath, sourcePath + Character.MAX_VALUE).keySet().stream()
             .filter(path -> path.equals(sourcePath) || path.startsWith(sourcePath + "/"))
             .toList();
     if (paths.isEmpty()) {
