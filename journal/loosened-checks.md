@@ -45,3 +45,14 @@ It now only reads bookmarks while the producers are stopped. The limit is unchan
 
 `5954610c` lowered the busy threshold from 0.7 to 0.5 of a core, and with it the share at which `SocketLoopTest` expects no move, from 0.65 to 0.4. That hid no bug, but the test then accepted any threshold from 0.41 to 0.9,
 and took its other limits from the class under test. It now has its own constants, and checks 0.49 against 0.51 of a core, 0.31 against 0.29 for the return, and one byte below the least traffic.
+
+## A second reading of the later changes
+
+A model that had written none of them read the four checks that d132c93f made strict again, and two that [had stayed looser](history-check-consumers.md#changed-tests).
+
+| Check | Verdict, and the check now |
+|---|---|
+| `checkMemoryBudget`, `RangeReaderTest`, the repeated repartitioning of `Administrator` | Each allows only the case that its reason covers |
+| `PartitionReaders` | The order was checked, but any `partitions_changed` was accepted, and ended that check. The simulated sinks store their keys' hashes, so that error is now a violation |
+| `StateRewrite` accepted `overloaded` | It repeats the query until that succeeds |
+| `RangePolicyTest` gave an added node 6 s instead of 2 s | The policy changed on purpose: a node must keep its headroom for 4 s, because [acting on one report split a saturated cluster](load-placement.md). The test now requires no change after 4 s, and an even load after 6 s |

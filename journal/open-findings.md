@@ -38,10 +38,5 @@ Seeds are for `simulation/simulate SEED` on commit c40b76b4, where 698 of 700 se
 
 | Finding | Evidence |
 |---|---|
-| The random simulation does not reach a chained source's key selector, and misses a flush that omits the upstream job | 300 seeds from 9400000 on a19f5f0b passed without the first. The mutations `chained_key_selector_is_ignored` and `chained_flush_omits_upstream` survived 45 seeds each |
-| The mutation `kafka_continues_unknown_stream_anywhere` is not detected | 21 seeds |
 | 100 Kafka producers at the peak load were 17 to 41 s behind after a cold start | Three runs, cut off before their check |
 | `OverloadTest.joinsEventsThatWaitedForWithheldPlans` had a false failover without fusion | One run at a load average of 75 on 32 cores; the output was exact |
-| In `FatalJobCodeTest.leakOverManyTasksSuspendsOnlyItsJob`, the only server answered no status for 10 s while a job filled its heap | One run on 41eeaed5, at a load average of about 80. The test thus depends on the machine's speed |
-| A `job resume` can return without the error of a record that fails again | One of six seeds of `NodeFaultTest.resumeLoadsNoFurtherCopyOfTheJob`; probably before the producer has sent it again |
-| The simulation accepts `task_not_processing` from a query at any time | An independent reading |

@@ -11,7 +11,6 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.runtime.route.RouteService;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +22,8 @@ import java.util.random.RandomGenerator;
 /**
  * Follows one sink with a reader for each of its initial partitions, through all splits and merges.
  * Together they must get each offset once, also when they restart from their cursors. Each gets a
- * partition's offsets in ascending order, and each key's order holds until one accepts disorder.
+ * partition's offsets in ascending order, and each key's order holds. The sinks store their keys'
+ * hashes, so no reader may stop at a merge.
  */
 final class PartitionReaders {
   /** In this many batches, a reader restarts once. */
@@ -40,7 +40,6 @@ final class PartitionReaders {
   private final GroupHistory.Transaction transaction;
 
   private long recordCount;
-  private boolean acceptsDisorder;
 
   private record Position(int readerNumber, int groupId, int partition) {}
 
@@ -91,9 +90,7 @@ final class PartitionReaders {
 
   /** Compares the deliveries with the order in which a reader of the whole sink gets each key. */
   void checkOrder(List<SinkBatch> wholeSink) {
-    if (!acceptsDisorder) {
-      deliveries.checkOrder(wholeSink);
-    }
+    deliveries.checkOrder(wholeSink);
   }
 
   private void startReader(int number, Cursor cursor) {
@@ -113,7 +110,10 @@ final class PartitionReaders {
                       if (failure == null) {
                         handleBatch(number, reader, batch.orElseThrow());
                       } else {
-                        handleFailure(number, RequestException.from(failure));
+                        throw new Violation(
+                            "the reader of partition %d of %s failed: %s"
+                                .formatted(
+                                    number, sinkName, RequestException.from(failure).getMessage()));
                       }
                     }));
   }
@@ -136,15 +136,5 @@ final class PartitionReaders {
     } else {
       readNext(number, reader);
     }
-  }
-
-  private void handleFailure(int number, RequestException failure) {
-    String message = String.valueOf(failure.getMessage());
-    if (!failure.getCode().equals(ReadRequest.PARTITIONS_CHANGED)) {
-      throw new Violation(
-          "the reader of partition " + number + " of " + sinkName + " failed: " + message);
-    }
-    acceptsDisorder = true;
-    startReader(number, Cursor.decode(message.substring(message.lastIndexOf(' ') + 1)));
   }
 }

@@ -1,0 +1,36 @@
+# Seeds and mutations for release 0.2.0
+
+**Problem.** The whole mutation check had never run on this design, three mutations were undetected, and several features had no invariant.
+
+## The mutation check
+
+Four scripts ran one mutation after another. Most started Maven for each, and every search began at seed 0.
+`.ci/check-mutations` builds once, compiles only the mutated class, runs one mutation on each core, and tries the recorded case first.
+A case must also pass without the mutation, which now holds for tests too; that result is shared by all mutations.
+
+A first version waited for all mutations after each batch of seeds. One slow batch of event-time seeds then left three of four cores idle for 7 minutes.
+
+## Mutations that were undetected
+
+| Mutation | Why | Change |
+|---|---|---|
+| `kafka_continues_unknown_stream_anywhere` | A stream's second batch seldom existed before the first was stored | A stream's first batch has two records, and its leader changes often until then |
+| `chained_flush_omits_upstream` | A fused job acknowledges input only after its output, so no flush found a backlog upstream | A slow stage behind a channel, and a slowdown before half of the flushes |
+| `chained_key_selector_is_ignored` | Every simulated sink stored hashes | Half of the chained runs have JSON that the producers parse. Two wrong guesses came first: a sink directly behind the source, and JSON that the source parses. Both have known keys |
+
+## New checks
+
+Queries have a model in event-time and chained jobs, and may get `task_not_processing` only if they overlap a stop. Workers leave as with `remove.on.stop`. The status's bottleneck is checked. Each has a mutation.
+The Iceberg connector is not simulated: its library blocks on real files and threads.
+
+## Failures
+
+| Failure | Cause | Outcome |
+|---|---|---|
+| Seed 10000069 on 7718f49b: a reader group stopped | Its only member had started while all servers had empty volumes, and the simulation ignored its `unknown_job` | That member now exits and restarts. Any other failure to start is a violation |
+| `job resume` returned without the error of a record that fails again, in 2 of 8 seeds | It returned once the task had restored, which can precede the sender's resend | A resume of a running job checks again after 1 s. A first fix did so only for suspensions in the metadata, which lacks those for a class that does not load |
+| `FatalJobCodeTest`: no status for 10 s | Only the handler of a collection's notification released the heap's reserve early, and it must allocate. With one core shared with six busy loops, 14 further full collections passed first, and 2 of 3 cases failed | Tasks make that check themselves after each collection. All 3 cases then passed under the same load, with 13 to 16 full collections each; with two busy loops they had needed 18 to 39. One run each |
+
+## Where a seed's time goes
+
+The profile of a batch is flat. The sum of a simulated disk's file sizes took 8%, and is now kept up to date. No other method took over 3%.
