@@ -39,4 +39,3 @@ Seeds are for `simulation/simulate SEED` on commit c40b76b4, where 698 of 700 se
 | Finding | Evidence |
 |---|---|
 | 100 Kafka producers at the peak load were 17 to 41 s behind after a cold start | Three runs, cut off before their check |
-| `OverloadTest.joinsEventsThatWaitedForWithheldPlans` had a false failover without fusion | One run at a load average of 75 on 32 cores; the output was exact |
