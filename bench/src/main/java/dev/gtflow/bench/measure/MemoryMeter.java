@@ -20,7 +20,7 @@ import java.util.function.Consumer;
  * memory does not serve the node's reads. It needs {@code fincore} and GNU {@code dd}.
  */
 public final class MemoryMeter implements AutoCloseable {
-  private static final long SAMPLE_INTERVAL_MILLIS = 200;
+  private static final long SAMPLE_INTERVAL_MILLIS = 100;
 
   /** Eviction frees this fraction of the limit for what a node reads and writes until the next. */
   private static final int HEADROOM_DIVISOR = 8;
@@ -34,7 +34,7 @@ public final class MemoryMeter implements AutoCloseable {
 
   private final LocalCluster cluster;
   private final long limitBytes;
-  private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
+  private final ScheduledExecutorService executor;
   private Peaks peaks = Peaks.ZERO;
 
   /** Starts sampling, which stops at the first failure. */
@@ -42,8 +42,13 @@ public final class MemoryMeter implements AutoCloseable {
   public MemoryMeter(LocalCluster cluster, long limitBytes, Consumer<String> failureListener) {
     this.cluster = cluster;
     this.limitBytes = limitBytes;
-    executor.scheduleWithFixedDelay(
-        () -> sampleNodes(failureListener), 0, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    // An eviction starts a process for each file, which must not delay the other nodes' samples.
+    executor = Executors.newScheduledThreadPool(cluster.getNodes().size());
+    for (int index = 0; index < cluster.getNodes().size(); index++) {
+      int nodeIndex = index;
+      executor.scheduleWithFixedDelay(
+          () -> sampleNodeOrStop(nodeIndex, failureListener), 0, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
   }
 
   public static void evictFiles(LocalNode node) throws IOException {
@@ -78,11 +83,9 @@ public final class MemoryMeter implements AutoCloseable {
     executor.shutdown();
   }
 
-  private void sampleNodes(Consumer<String> failureListener) {
+  private void sampleNodeOrStop(int nodeIndex, Consumer<String> failureListener) {
     try {
-      for (LocalNode node : cluster.getNodes()) {
-        sampleNode(node);
-      }
+      sampleNode(cluster.getNodes().get(nodeIndex));
     } catch (IOException | RuntimeException e) {
       failureListener.accept("--memory-limit cannot measure or limit the page cache: " + e);
       executor.shutdown();
