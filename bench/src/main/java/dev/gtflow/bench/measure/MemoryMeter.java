@@ -47,7 +47,10 @@ public final class MemoryMeter implements AutoCloseable {
     for (int index = 0; index < cluster.getNodes().size(); index++) {
       int nodeIndex = index;
       executor.scheduleWithFixedDelay(
-          () -> sampleNodeOrStop(nodeIndex, failureListener), 0, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+          () -> sampleNodeOrStop(nodeIndex, failureListener),
+          0,
+          SAMPLE_INTERVAL_MILLIS,
+          TimeUnit.MILLISECONDS);
     }
   }
 

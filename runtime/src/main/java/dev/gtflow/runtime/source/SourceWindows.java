@@ -17,6 +17,14 @@ final class SourceWindows {
   private static final int MAX_LIVE_DEMAND_BYTES = 256 << 10;
 
   /**
+   * Demand below this fraction of the largest recent one is no backlog, so that a fast producer
+   * that is current does not take turns with those that are minutes behind.
+   */
+  private static final int LARGEST_DEMAND_DIVISOR = 4;
+
+  private static final long LARGEST_DEMAND_NANOS = SECONDS.toNanos(2);
+
+  /**
    * Windows stay small for this long after the first batch. A replay fills any window, and a
    * garbage collection that copies the queue pauses every task of the node.
    */
@@ -28,6 +36,8 @@ final class SourceWindows {
   private final SenderCounter bulkSenders = new SenderCounter();
   private long replayEndNanos = Long.MAX_VALUE;
   private int queueBytes;
+  private long largestDemandBytes;
+  private long largestDemandEndNanos;
 
   /** Creates the windows of a queue whose bytes are counted in {@code memory}. */
   SourceWindows(SourceSettings settings, MemoryBudget memory) {
@@ -42,8 +52,13 @@ final class SourceWindows {
             ? Math.min(settings.queueBytes(), SourceSettings.DEFAULT.queueBytes())
             : settings.queueBytes();
     sender.countedPeriod = senders.countSender(sender.countedPeriod, nowNanos);
+    if (demandBytes >= largestDemandBytes || nowNanos >= largestDemandEndNanos) {
+      largestDemandBytes = demandBytes;
+      largestDemandEndNanos = nowNanos + LARGEST_DEMAND_NANOS;
+    }
     sender.isBulk =
-        demandBytes >= Math.min(MAX_LIVE_DEMAND_BYTES, queueBytes / countEqualShares() / 2);
+        demandBytes >= largestDemandBytes / LARGEST_DEMAND_DIVISOR
+            && demandBytes >= Math.min(MAX_LIVE_DEMAND_BYTES, queueBytes / countEqualShares() / 2);
     bulkSenders.advancePeriod(nowNanos);
     if (sender.isBulk) {
       sender.bulkPeriod = bulkSenders.countSender(sender.bulkPeriod, nowNanos);
