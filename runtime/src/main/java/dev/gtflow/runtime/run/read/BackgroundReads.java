@@ -14,8 +14,11 @@ import java.util.concurrent.CompletableFuture;
  * loop only.
  */
 public final class BackgroundReads {
-  /** A batch completes with its slowest page, and costs one action of the main loop. */
-  private static final int MAX_BATCH_PAGE_COUNT = 32;
+  /**
+   * A batch costs one action of the main loop, and completes with its slowest page. Among many
+   * servers, one is always paused by its collector. See journal/overlapped-reads.md.
+   */
+  private static final int MAX_BATCH_PAGE_COUNT = 4;
 
   /** Allows 25,000 reads a second at 10 ms. A longer queue at the disk would be hedged. */
   private static final int MAX_LOADING_PAGE_COUNT = 256;
