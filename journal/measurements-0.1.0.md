@@ -92,7 +92,7 @@ Three runs each of commit `19ea79b`, which shared five cores of a busy AMD EPYC 
 | `--nodes 9` | 2.04 (1.86-2.19) | 406 (385-425) | 4,057 | Met |
 
 The nine servers had a 300 ms checkpoint interval. Every checkpoint reaches every server, so messages grow with the square of their number. With nine, the main loops take
-157 ns per event, the compilers 52 and the journals 42. [Storage](../docs/internals/storage.md#with-a-bare-majority) has degraded clusters.
+157 ns per event, the compilers 52 and the journals 42. [A later section](#with-a-bare-majority) has degraded clusters.
 
 Three servers held **16 million events/s** on 4.3 of machine A's cores, at a `billing` p99 of 414 and 448 ms, in two of three runs of
 commit `808fe58`. The other was still catching up from its start, at 19.8 million events/s.
@@ -199,3 +199,16 @@ its own, a batch and its acknowledgment cost a main loop 24 µs, 15 of them in t
 | Three cold servers on one core, with default JVM options, offered 800,000 events/s (`0022c8e`) | At least 730,000 events/s from 20 s on; no failover |
 
 A task that falls behind receives fewer and larger batches; see the [journal](many-producers.md).
+
+## With a bare majority
+
+The fleet job held 1.5 million events/s in each case, with exact output. Servers were killed before
+`gtflow bench --config FILE`. The cluster and the load generator shared five cores of a
+busy AMD EPYC virtual machine (commit `19ea79b`, JDK 17, with `early-compilation.options`). One run each; CPU time is from
+`bench/thread-cpu` over 29 s.
+
+| Servers (healthy) | Disk writes, MB/s | Disk threads, cores | All threads, cores | `billing` p99 |
+|---|---|---|---|---|
+| 3 (2) | 13 | 0.02 | 0.45 | 323 ms |
+| 5 (3) | 20 | 0.02 | 0.51 | 323 ms |
+| 9 (5) | 35 | 0.05 | 0.74 | 438 ms |
