@@ -175,8 +175,7 @@ public final class LargeCollection extends CollectionBounds {
       return entry == null ? null : entry.value();
     }
     readAhead = readAhead == null ? new ReadAhead() : readAhead;
-    readAhead.readElements(
-        subkey, maxStoredPosition, stored, Math.max(ReadAhead.PAGE_BYTES, maxReadAheadBytes));
+    readAhead.readElements(subkey, maxStoredPosition, stored, maxReadAheadBytes);
     return readAhead.findElement(index);
   }
 
@@ -377,8 +376,11 @@ public final class LargeCollection extends CollectionBounds {
     clearUnflushedRanges();
   }
 
-  /** Frees the entries that runs hold. All changes must be logged. */
-  public void evictEntries() {
+  /**
+   * Frees the entries that runs hold, but keeps a list's read-ahead of up to {@code
+   * maxRetainedBytes}, which its next access would read again. All changes must be logged.
+   */
+  public void evictEntries(long maxRetainedBytes) {
     if (!hasStoredEntries()) {
       return;
     }
@@ -397,7 +399,9 @@ public final class LargeCollection extends CollectionBounds {
     releaseEmptyPages();
     mirrorsStoredEntries = false;
     readCount = 0;
-    readAhead = null;
+    if (readAhead != null && readAhead.getHeapBytes() > maxRetainedBytes) {
+      readAhead = null;
+    }
   }
 
   /** Returns the first entry in memory at or above {@code subkey}. */

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** Copies of consecutive stored elements of a list, as items of {@link PackedBytes}. */
 final class ReadAhead {
   /** Reading this much takes one page of one run, whereas a cursor reads every run of the key. */
-  static final int PAGE_BYTES = 4 << 10;
+  private static final int PAGE_BYTES = 4 << 10;
 
   private static final int MIN_BYTES = 256;
   private static final int GROWTH_FACTOR = 16;

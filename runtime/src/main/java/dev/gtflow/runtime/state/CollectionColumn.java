@@ -7,6 +7,7 @@ import dev.gtflow.runtime.collection.EntryScan;
 import dev.gtflow.runtime.collection.LargeCollection;
 import dev.gtflow.runtime.collection.StoredEntries;
 import dev.gtflow.runtime.collection.Subkeys;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import dev.gtflow.runtime.state.table.SlotArray;
 import dev.gtflow.runtime.state.table.SlotSet;
 import java.util.BitSet;
@@ -32,8 +33,17 @@ final class CollectionColumn extends CellColumn implements ConvertibleColumn {
 
   private static final int MAX_READ_AHEAD_BYTES = 256 << 10;
 
-  /** The lists of a column may together read this fraction of the state limit ahead. */
+  /** With free memory, a column's lists may together read this fraction of the limit ahead. */
   private static final int READ_AHEAD_DIVISOR = 8;
+
+  /** With free memory, each list may read this much ahead, which takes one page. */
+  private static final int MIN_READ_AHEAD_BYTES = 4 << 10;
+
+  /** Otherwise they may read this fraction of their store's size ahead. */
+  private static final int SCARCE_READ_AHEAD_DIVISOR = 4;
+
+  /** An eviction spares twice that fraction, since the store's size varies. */
+  private static final int RETAINED_READ_AHEAD_DIVISOR = SCARCE_READ_AHEAD_DIVISOR / 2;
 
   private final SlotArray<LargeCollection> cells = new SlotArray<>();
   private final byte[] indexBuffer = new byte[Long.BYTES];
@@ -302,6 +312,8 @@ final class CollectionColumn extends CellColumn implements ConvertibleColumn {
    */
   @Override
   void evictEntries(long targetBytes) {
+    long maxRetainedBytes =
+        store.getUsedBytes() / RETAINED_READ_AHEAD_DIVISOR / Math.max(1, cellCount);
     for (int remaining = cachingSlots.cardinality();
         remaining > 0 && store.getUsedBytes() > targetBytes;
         remaining--) {
@@ -316,7 +328,7 @@ final class CollectionColumn extends CellColumn implements ConvertibleColumn {
       } else if (!hasChanges(slot)) {
         cachingSlots.clear(slot);
         long previousBytes = cell.getHeapBytes();
-        cell.evictEntries();
+        cell.evictEntries(maxRetainedBytes);
         store.account.addBytes(cell.getHeapBytes() - previousBytes);
       }
     }
@@ -461,10 +473,16 @@ final class CollectionColumn extends CellColumn implements ConvertibleColumn {
     return cell;
   }
 
+  /** More than an eviction spares would be dropped before the list has used it. */
   private long computeMaxReadAheadBytes() {
-    return Math.min(
-        MAX_READ_AHEAD_BYTES,
-        store.getNodeMemory().getLimitBytes() / READ_AHEAD_DIVISOR / cellCount);
+    StateMemory memory = store.getNodeMemory();
+    long listBytes =
+        store.account.isNodeUnderPressure()
+            ? Math.max(memory.getAllowanceBytes(), store.getUsedBytes() / SCARCE_READ_AHEAD_DIVISOR)
+                / cellCount
+            : Math.max(
+                MIN_READ_AHEAD_BYTES, memory.getLimitBytes() / READ_AHEAD_DIVISOR / cellCount);
+    return Math.min(MAX_READ_AHEAD_BYTES, listBytes);
   }
 
   private void finishChange(LargeCollection cell, long previousBytes) {

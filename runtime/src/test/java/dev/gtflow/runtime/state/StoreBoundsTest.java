@@ -66,6 +66,33 @@ class StoreBoundsTest {
         .isLessThan(elementCount / 20);
   }
 
+  /** Each list has 4 KiB of the state limit, and three times as much in its elements. */
+  @Test
+  void evictionsKeepWhatManyQueuesHaveReadAhead() {
+    int keyCount = 500;
+    int queueLength = 1000;
+    SimulatedTask<ListState<String>> task =
+        new SimulatedTask<>(
+            keyCount * 4096L,
+            SMALL_INLINE_RUNS,
+            store -> store.createListState("list", Codecs.STRING));
+    for (int round = 0; round < 2 * queueLength; round++) {
+      for (int key = 0; key < keyCount; key++) {
+        task.selectKey("key" + key);
+        task.states.add("element " + round);
+        assertThat(task.states.peekFirst())
+            .isEqualTo("element " + Math.max(0, round - queueLength));
+        if (round >= queueLength) {
+          task.states.removeFirst();
+        }
+      }
+      task.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(task.store.getLog().getRuns().getStatistics().lookupCount())
+        .isLessThan(keyCount * queueLength / 20);
+  }
+
   @Test
   void aMapReadsOnePageForALookupAndNoneForARemoval() {
     SimulatedTask<MapState<Long, String>> task =
