@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * subkey, the entry in {@link #pages} is the newest, and that in {@link #appended} the oldest.
  *
  * <pre>
- * update = unlogged ranges, unflushed ranges, flags, stored bounds?, size, head index,
+ * update = unlogged ranges, unflushed ranges, flags, stored bounds?, size, first index,
  *          appended entries?, appended removals?, entry*, 0
  * entry  = length of the value + 2 or 1 for a removal, subkey, value
  * </pre>
@@ -51,7 +51,7 @@ public final class LargeCollection extends CollectionBounds {
   public long size;
 
   /** The index of a list's first element, or by how much a map's size may be too high. */
-  public long headIndex;
+  public long firstIndex;
 
   private EntryPages pages = EntryPages.EMPTY;
   private @Nullable AppendedEntries appended;
@@ -289,7 +289,7 @@ public final class LargeCollection extends CollectionBounds {
       mirrorsStoredEntries = false;
     }
     size = decoder.readUnsigned();
-    headIndex = decoder.readUnsigned();
+    firstIndex = decoder.readUnsigned();
     if ((flags & HAS_APPENDED_ENTRIES) != 0) {
       AppendedEntries.readUpdate(
           decoder,
@@ -430,7 +430,7 @@ public final class LargeCollection extends CollectionBounds {
       encoder.writeUnsigned(maxStoredPosition - minStoredPosition);
     }
     encoder.writeUnsigned(size);
-    encoder.writeUnsigned(headIndex);
+    encoder.writeUnsigned(firstIndex);
   }
 
   private long getEntryBytes() {

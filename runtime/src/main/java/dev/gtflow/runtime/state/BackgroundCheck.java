@@ -21,10 +21,10 @@ public final class BackgroundCheck {
   /** An upgrade that has not asked for this long has ended, unless the job is paused for it. */
   private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
-  /** Take a few milliseconds, of a time slice of 20. */
+  /** So many batches take a few milliseconds, of the task's time slice of 20 ms. */
   private static final int SCAN_BATCHES_PER_STEP = 32;
 
-  /** Input soon waits for an unchecked flush. */
+  /** More, since an unchecked flush delays its manifest, and input waits when the tail is full. */
   private static final int FLUSH_BATCHES_PER_STEP = 256;
 
   /** The progress of one upgrade's check. */

@@ -28,7 +28,7 @@ final class CollectionColumn extends CellColumn implements ConvertibleColumn {
 
   private static final int MAX_LOADED_BYTES = 64 << 10;
 
-  /** A page has too few larger entries for that. */
+  /** With larger values, a page holds so few entries that loading a map takes many reads. */
   private static final int MAX_LOADED_VALUE_BYTES = 256;
 
   private static final int MAX_READ_AHEAD_BYTES = 256 << 10;
@@ -123,9 +123,14 @@ final class CollectionColumn extends CellColumn implements ConvertibleColumn {
     return cell == null ? 0 : cell.size;
   }
 
-  long getHeadIndex() {
+  long getFirstIndex() {
     LargeCollection cell = cells.get(store.currentSlot);
-    return cell == null ? 0 : cell.headIndex;
+    return cell == null ? 0 : cell.firstIndex;
+  }
+
+  /** Returns by how much the size of a map may be too high: its changes that read no entry. */
+  private long getSizeError() {
+    return getFirstIndex();
   }
 
   /** Returns the first element of a list that is not empty. */
@@ -134,7 +139,7 @@ final class CollectionColumn extends CellColumn implements ConvertibleColumn {
     long previousBytes = cell.getHeapBytes();
     try {
       Text element =
-          cell.findValueInOrder(createSubkey(cell.headIndex), stored, computeMaxReadAheadBytes());
+          cell.findValueInOrder(createSubkey(cell.firstIndex), stored, computeMaxReadAheadBytes());
       return Objects.requireNonNull(element, "the runs lack an element of a list");
     } finally {
       finishRead(cell, previousBytes);
@@ -142,13 +147,13 @@ final class CollectionColumn extends CellColumn implements ConvertibleColumn {
   }
 
   void appendElement(Text element) {
-    putElement(getHeadIndex() + getSize(), element);
-    setBounds(getHeadIndex(), getSize() + 1);
+    putElement(getFirstIndex() + getSize(), element);
+    setBounds(getFirstIndex(), getSize() + 1);
   }
 
   void removeFirstElement() {
-    removeRange(Long.MIN_VALUE, getHeadIndex());
-    setBounds(getHeadIndex() + 1, getSize() - 1);
+    removeRange(Long.MIN_VALUE, getFirstIndex());
+    setBounds(getFirstIndex() + 1, getSize() - 1);
   }
 
   /** {@link #setBounds} must follow. */
@@ -168,7 +173,7 @@ final class CollectionColumn extends CellColumn implements ConvertibleColumn {
     if (cell != null && cell.needsRead(subkey)) {
       putMapEntry(cell, subkey, value);
       long size = getSize() + (value == null ? 0 : 1);
-      setBounds(Math.min(size, getHeadIndex() + 1), size);
+      setBounds(Math.min(size, getSizeError() + 1), size);
     } else {
       boolean wasPresent = cell != null && cell.findValue(subkey, stored) != null;
       if (!wasPresent && value == null) {
@@ -176,12 +181,12 @@ final class CollectionColumn extends CellColumn implements ConvertibleColumn {
       }
       putMapEntry(cell, subkey, value);
       if (wasPresent != (value != null)) {
-        setBounds(getHeadIndex(), getSize() + (wasPresent ? -1 : 1));
+        setBounds(getSizeError(), getSize() + (wasPresent ? -1 : 1));
       }
     }
     if (value == null
         && cell != null
-        && getSize() <= getHeadIndex()
+        && getSize() <= getSizeError()
         && !cell.hasEntryInMemory()
         && findFirstEntry() == null) {
       clear();
@@ -193,18 +198,18 @@ final class CollectionColumn extends CellColumn implements ConvertibleColumn {
     hasFilters = true;
   }
 
-  /** Sets a list's head index, and a list's or map's size. */
-  void setBounds(long headIndex, long size) {
+  /** Sets a list's first index or a map's size error, and the size. */
+  void setBounds(long firstIndex, long size) {
     LargeCollection cell = cells.get(store.currentSlot);
     if (cell == null) {
       return;
     }
     if (store.isInTransaction()) {
-      long previousHeadIndex = cell.headIndex;
+      long previousFirstIndex = cell.firstIndex;
       long previousSize = cell.size;
-      store.addUndoAction(() -> applyBounds(cell, previousHeadIndex, previousSize));
+      store.addUndoAction(() -> applyBounds(cell, previousFirstIndex, previousSize));
     }
-    applyBounds(cell, size == 0 ? 0 : headIndex, size);
+    applyBounds(cell, size == 0 ? 0 : firstIndex, size);
     if (size == 0) {
       removeRange(Long.MIN_VALUE, Long.MAX_VALUE);
     }
@@ -447,7 +452,7 @@ final class CollectionColumn extends CellColumn implements ConvertibleColumn {
     } else {
       putEntry(subkey, value);
     }
-    setBounds(getHeadIndex(), getSize() + 1);
+    setBounds(getSizeError(), getSize() + 1);
     return true;
   }
 
@@ -508,9 +513,9 @@ final class CollectionColumn extends CellColumn implements ConvertibleColumn {
     }
   }
 
-  private void applyBounds(LargeCollection cell, long headIndex, long size) {
+  private void applyBounds(LargeCollection cell, long firstIndex, long size) {
     addToTotalSize(size - cell.size);
-    cell.headIndex = headIndex;
+    cell.firstIndex = firstIndex;
     cell.size = size;
   }
 

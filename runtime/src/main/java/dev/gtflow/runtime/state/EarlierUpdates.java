@@ -33,36 +33,36 @@ final class EarlierUpdates {
   }
 
   /**
-   * An update has the head index, the appended elements, and a slice of older ones. Slices go from
+   * An update has the first index, the appended elements, and a slice of older ones. Slices go from
    * newest to oldest, and need their indexes, so even a short list becomes a large one.
    */
   private static void readListUpdate(CollectionColumn lists, Decoder decoder) {
-    long newHeadIndex = decoder.readUnsigned();
+    long newFirstIndex = decoder.readUnsigned();
     long endIndex = decoder.readUnsigned();
-    long headIndex = lists.getHeadIndex();
-    if (endIndex != headIndex + lists.getSize()) {
+    long firstIndex = lists.getFirstIndex();
+    if (endIndex != firstIndex + lists.getSize()) {
       lists.clear();
-      headIndex = endIndex;
-    } else if (newHeadIndex > headIndex) {
-      headIndex = newHeadIndex;
-      lists.removeRange(Long.MIN_VALUE, headIndex - 1);
+      firstIndex = endIndex;
+    } else if (newFirstIndex > firstIndex) {
+      firstIndex = newFirstIndex;
+      lists.removeRange(Long.MIN_VALUE, firstIndex - 1);
     }
     for (long remaining = decoder.readUnsigned(); remaining > 0; remaining--) {
       lists.putElement(endIndex++, Codecs.TEXT.read(decoder));
     }
     long sliceIndex = decoder.readUnsigned();
     long sliceEndIndex = sliceIndex + decoder.readUnsigned();
-    if (sliceEndIndex > sliceIndex && sliceEndIndex < headIndex) {
+    if (sliceEndIndex > sliceIndex && sliceEndIndex < firstIndex) {
       throw new IllegalStateException(
-          "a list snapshot ends at " + sliceEndIndex + ", before index " + headIndex);
+          "a list snapshot ends at " + sliceEndIndex + ", before index " + firstIndex);
     }
     for (long index = sliceIndex; index < sliceEndIndex; index++) {
       Text element = Codecs.TEXT.read(decoder);
-      if (index < headIndex) {
+      if (index < firstIndex) {
         lists.putElement(index, element);
       }
     }
-    headIndex = sliceEndIndex > sliceIndex ? Math.min(headIndex, sliceIndex) : headIndex;
-    lists.setBounds(headIndex, endIndex - headIndex);
+    firstIndex = sliceEndIndex > sliceIndex ? Math.min(firstIndex, sliceIndex) : firstIndex;
+    lists.setBounds(firstIndex, endIndex - firstIndex);
   }
 }

@@ -83,14 +83,15 @@ final class HeadReader {
   private void readValueRow(Schema schema, int slot, ValueColumn<?> column, Conversion conversion) {
     long[] words = readWords(RowLayout.countStateWords(schema));
     Encoder encoder = new Encoder();
-    int activeSlot = store.currentSlot;
     // A text may refer to the key.
-    store.trySelectForReading(slot);
-    RowLayout.encodeWords(schema, words, 1, texts, encoder);
-    store.currentSlot = activeSlot;
-    store.currentRow = store.getRowOffset(activeSlot);
-    column.loadValue(
-        slot, conversion.convertValue(Text.wrap(encoder.getArray(), 0, encoder.getLength())));
+    Text stored =
+        store.readSlot(
+            slot,
+            () -> {
+              RowLayout.encodeWords(schema, words, 1, texts, encoder);
+              return Text.wrap(encoder.getArray(), 0, encoder.getLength());
+            });
+    column.loadValue(slot, conversion.convertValue(stored));
   }
 
   private long[] readWords(int count) {

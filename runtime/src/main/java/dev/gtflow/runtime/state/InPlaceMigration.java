@@ -88,7 +88,7 @@ public final class InPlaceMigration {
   }
 
   /**
-   * * Follows {@link #isApplicable}. Gives the new store all keys but the replicated ones. Returns
+   * Follows {@link #isApplicable}. Gives the new store all keys but the replicated ones. Returns
    * empty if that store already has runs with other columns or schemas.
    */
   public Optional<CompletableFuture<Void>> tryShareRuns() {

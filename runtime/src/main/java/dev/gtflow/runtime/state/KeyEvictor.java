@@ -178,7 +178,8 @@ final class KeyEvictor implements EvictableStore {
   /** Sweeps the slots at most once. It expects a flush to free the table's unused arrays. */
   private void evictKeys(long targetBytes) {
     int slotLimit = store.getTable().getSlotLimit();
-    // Keys that are used in turn lie in that order, and a steady hand would evict the next ones.
+    // Keys that are used in turn got their slots in that order. A hand that continued where it had
+    // stopped would evict the keys that are needed next.
     nextSlot = (int) ((nextSlot + (long) (HAND_STRIDE * slotLimit)) % Math.max(1, slotLimit));
     for (int remaining = slotLimit;
         remaining > 0 && store.getUsedBytes() - store.getTable().computeUnusedBytes() > targetBytes;

@@ -362,7 +362,7 @@ public final class KeyedStore {
     return sizes;
   }
 
-  /** Returns the key's slot, or the complement of it for a new key. */
+  /** Returns the key's slot, or its complement if neither memory nor the runs had the key. */
   int findOrInsert(byte[] key, int offset, int length) {
     int slot = table.findOrInsert(key, offset, length);
     if (slot < 0) {
@@ -400,7 +400,7 @@ public final class KeyedStore {
     writer.forgetRows();
   }
 
-  /** Returns false if the slot is free. */
+  /** Selects a slot without recording that, so it must not change. Returns false if it is free. */
   boolean trySelectForReading(int slot) {
     currentSlot = slot;
     currentRow = getRowOffset(slot);
@@ -453,6 +453,7 @@ public final class KeyedStore {
     writer.markSelected(slot);
   }
 
+  /** Selects a slot that the writer already tracks, or that will not change. */
   void selectMarkedSlot(int slot) {
     currentSlot = slot;
     currentRow = getRowOffset(slot);

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * CollectionColumn}, until it is empty.
  *
  * <pre>
- * update = head index, appended elements, the other elements if the update is full
+ * update = first index, appended elements, the other elements if the update is full
  * </pre>
  */
 final class ListColumn<T> extends ByteArrayColumn implements ListState<T>, ConvertibleColumn {
@@ -119,7 +119,7 @@ final class ListColumn<T> extends ByteArrayColumn implements ListState<T>, Conve
   void writeCell(int slot, boolean isFull, Encoder encoder) {
     byte[] list = getOrCreateCell(slot);
     int writtenCount = PackedList.getWrittenCount(list);
-    encoder.writeUnsigned(PackedList.getHeadIndex(list));
+    encoder.writeUnsigned(PackedList.getFirstIndex(list));
     PackedList.writeRange(list, writtenCount, PackedList.getSize(list) - writtenCount, encoder);
     PackedList.writeRange(list, 0, isFull ? writtenCount : 0, encoder);
     finishUpdate(slot, list);
@@ -133,20 +133,20 @@ final class ListColumn<T> extends ByteArrayColumn implements ListState<T>, Conve
   @Override
   public void readConvertedUpdate(int slot, Decoder decoder, UnaryOperator<Text> converter) {
     addToTotal(slot, -1);
-    long headIndex = decoder.readUnsigned();
+    long firstIndex = decoder.readUnsigned();
     long appendedIndex = decoder.readUnsigned();
     byte[] list = getOrCreateCell(slot);
-    if (appendedIndex != PackedList.getHeadIndex(list) + getSize(list)) {
+    if (appendedIndex != PackedList.getFirstIndex(list) + getSize(list)) {
       list = PackedList.create(appendedIndex);
     } else {
-      PackedList.removeFirst(list, headIndex - PackedList.getHeadIndex(list));
+      PackedList.removeFirst(list, firstIndex - PackedList.getFirstIndex(list));
     }
     list = appendElements(list, decoder.readUnsigned(), decoder, converter);
     long olderIndex = decoder.readUnsigned();
     long olderCount = decoder.readUnsigned();
-    if (olderCount > 0 && olderIndex < PackedList.getHeadIndex(list)) {
+    if (olderCount > 0 && olderIndex < PackedList.getFirstIndex(list)) {
       byte[] older = appendElements(PackedList.create(olderIndex), olderCount, decoder, converter);
-      PackedList.removeFirst(list, appendedIndex - PackedList.getHeadIndex(list));
+      PackedList.removeFirst(list, appendedIndex - PackedList.getFirstIndex(list));
       list = PackedList.appendAll(older, list);
     } else {
       skipElements(decoder, olderCount);

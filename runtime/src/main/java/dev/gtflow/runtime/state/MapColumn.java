@@ -333,6 +333,7 @@ final class MapColumn<M, V> extends ByteArrayColumn implements MapState<M, V>, C
     return bucket == null ? 0 : MapBucket.getPresentCount(bucket);
   }
 
+  /** {@link Text#copy} would return a view that spans a whole reused buffer unchanged. */
   private static Text copyText(Text text) {
     return Text.wrap(text.toByteArray(), 0, text.getLength());
   }

@@ -33,7 +33,7 @@ final class SectionReader {
 
   private final Map<String, Column> restoredColumnsByName = new HashMap<>();
   private final KeyCache cache;
-  private boolean isEarlierFormat;
+
   private boolean isReading;
 
   SectionReader(KeyedStore store, KeyTable table, ColumnSet columns) {
@@ -76,6 +76,7 @@ final class SectionReader {
     }
   }
 
+  /** Returns the column that the task's own runs name, and throws if the job lacks it. */
   Column resolveStoredColumn(String name) {
     Column column = restoredColumnsByName.get(name);
     if (column == null) {
@@ -99,16 +100,16 @@ final class SectionReader {
   /**
    * Applies the changes of one section.
    *
-   * @param isEarlier whether they need {@link EarlierUpdates}
+   * @param isEarlierFormat whether they need {@link EarlierUpdates}
    * @param afterKey may flush and evict keys
    */
   void readChanges(
       Bytes section,
-      boolean isEarlier,
+      boolean isEarlierFormat,
       boolean isImport,
       Predicate<Text> isLocalKey,
       Runnable afterKey) {
-    isEarlierFormat = isEarlier;
+
     Decoder decoder = new Decoder().reset(section.array(), section.offset(), section.length());
     long version = decoder.readUnsigned();
     FormatVersions.requireVersion(
@@ -128,9 +129,9 @@ final class SectionReader {
       readRowDeltas(decoder, /* hasDistances= */ false);
     }
     readRowDeltas(decoder, /* hasDistances= */ true);
-    // One section of a larger node may alone exceed this node's state limit.
+    // A node with a larger heap may have written one section that exceeds this node's state limit.
     while (decoder.getRemaining() > 0) {
-      readKeyUpdate(decoder, isLocalKey);
+      readKeyUpdate(decoder, isEarlierFormat, isLocalKey);
       afterKey.run();
     }
   }
@@ -216,7 +217,7 @@ final class SectionReader {
     }
   }
 
-  private void readKeyUpdate(Decoder decoder, Predicate<Text> isLocalKey) {
+  private void readKeyUpdate(Decoder decoder, boolean isEarlierFormat, Predicate<Text> isLocalKey) {
     Text key = Codecs.TEXT.read(decoder);
     // A foreign key needs no lookup in the runs, and gets a slot only while its update is skipped.
     boolean isForeign = !isLocalKey.test(key);

@@ -45,8 +45,10 @@ public final class StateLog implements CheckpointParticipant {
   private static final int MIN_UNLOGGED_DIVISOR = 32;
 
   /**
-   * Such a head will probably be logged whole again after the flush. At its plain cost, those
-   * updates alone would start the next flush, and a large table would never get to log deltas.
+   * How many more times a head that the runs already had counts toward the size of a flush, which
+   * sets the length of the next tail. Its key will probably be logged whole again. Without the
+   * weight, those updates alone would start the next flush, and a large table would never get to
+   * log deltas.
    */
   private static final int REWRITTEN_HEAD_WEIGHT = 3;
 
@@ -61,6 +63,15 @@ public final class StateLog implements CheckpointParticipant {
     STARTING,
     /** No manifest has the flush yet. */
     STORING
+  }
+
+  /** What the store may do with the logs of its runs. */
+  private enum RunAccess {
+    /** Flushes stay in memory, since the store reads another task's log, or its own is not open. */
+    READ_ONLY,
+    WRITABLE,
+    /** Flushes are being stored, and runs merged. */
+    WRITING
   }
 
   private final KeyedStore store;
@@ -82,14 +93,16 @@ public final class StateLog implements CheckpointParticipant {
   private long lastFlushNumber;
   private long passFlushBytes;
 
-  /** A trim travels with the next append, and until then a restore reads the replaced sections. */
+  /**
+   * Whether a pass has made many sections obsolete. A log records a trim only with its next append,
+   * so a restore would read them until another section follows.
+   */
   private boolean isAppendNeeded;
 
-  private boolean mayWriteRuns;
-  private boolean areRunsStarted;
+  private RunAccess runAccess = RunAccess.READ_ONLY;
   private boolean areMergesHeld;
   private boolean mayBlock;
-  private boolean hasCommitted;
+
   private long writtenSectionCount;
   private long durableSectionCount;
 
@@ -151,7 +164,9 @@ public final class StateLog implements CheckpointParticipant {
 
   /** Follows the recovery of the task's own log. */
   public void permitWrites() {
-    mayWriteRuns = true;
+    if (runAccess == RunAccess.READ_ONLY) {
+      runAccess = RunAccess.WRITABLE;
+    }
   }
 
   /** Keeps the last manifest valid, for the tasks that will import it, unless a flush ends. */
@@ -278,7 +293,6 @@ public final class StateLog implements CheckpointParticipant {
           releaseChanges.run();
           trims.ifPresent(getRuns()::confirmManifest);
           isAppendNeeded |= trimsMuch;
-          hasCommitted = true;
         });
   }
 
@@ -310,11 +324,12 @@ public final class StateLog implements CheckpointParticipant {
             / (throttle.isStalled() ? UNLOGGED_DIVISOR : MIN_UNLOGGED_DIVISOR)) {
       return;
     }
-    // Only another task's state, or the whole state in an earlier format, has no bound.
+    // The task's own tail is bounded. An import, or a log in an earlier format, is not,
+    // and so flushes even while the node has room.
     boolean isLarge = hasUnloggedState && grownBytes > memory.getLimitBytes() / UNLOGGED_DIVISOR;
     if ((isShort || isLarge) && !cache.getDirtySlots().isEmpty()) {
       hasUnloggedState = true;
-      if (mayWriteRuns) {
+      if (runAccess != RunAccess.READ_ONLY) {
         throttle.pause(runHeapBytes);
       }
       flushKeys();
@@ -337,7 +352,10 @@ public final class StateLog implements CheckpointParticipant {
     return throttle.runSteps(step);
   }
 
-  /** A checkpoint is held twice while it is joined. One of a larger node displaces state. */
+  /**
+   * Evicts state to make room for a checkpoint that a replay is about to join from its fragments,
+   * which takes twice its size. Only a node with a larger heap writes checkpoints that need this.
+   */
   @Override
   public void prepareForCheckpoint(long byteCount) {
     long excessBytes = 2 * byteCount - memory.getLimitBytes() / 4;
@@ -351,7 +369,7 @@ public final class StateLog implements CheckpointParticipant {
   /** Loads some keys in advance, and returns whether it did. No key may be active. */
   public boolean tryWarmUp() {
     // The input that has waited for the restore goes first.
-    return hasCommitted && warmer.tryLoadKeys();
+    return durableSectionCount > 0 && warmer.tryLoadKeys();
   }
 
   @Override
@@ -463,7 +481,7 @@ public final class StateLog implements CheckpointParticipant {
   private void addSection(Bytes section, boolean isImport) {
     replay.addSection(section, isImport);
     if (replay.hasStoredRuns() && !mayBlock) {
-      // Only a later action may block.
+      // The loop permits blocking only from its next action on, so the replay waits for that.
       mayBlock = true;
       context.loop().permitBlocking();
       throttle.pause(runHeapBytes);
@@ -484,13 +502,16 @@ public final class StateLog implements CheckpointParticipant {
   }
 
   private void startRuns() {
-    if (mayWriteRuns && !areRunsStarted) {
-      areRunsStarted = true;
+    if (runAccess == RunAccess.WRITABLE) {
+      runAccess = RunAccess.WRITING;
       getRuns().start();
     }
   }
 
-  /** A flush may be waiting for the space that only a manifest with the last merges can free. */
+  /**
+   * Returns whether a manifest may be logged before the last flush is stored. On full disks, that
+   * flush waits for the space that a manifest with the latest merges frees.
+   */
   private boolean mayOmitFlush() {
     return !hasUnloggedState && !areMergesHeld && getRuns().hasStoredRuns();
   }

@@ -19,12 +19,12 @@ import org.jspecify.annotations.Nullable;
  * A short list in one byte array. Between checkpoints elements are only appended, so restoring the
  * header undoes any changes.
  *
- * <pre>list = head index, element count, count since the last checkpoint, start, end, element*
+ * <pre>list = first index, element count, count since the last checkpoint, start, end, element*
  * </pre>
  */
 public final class PackedList {
   private static final int MAX_BYTES = 2048;
-  private static final int HEAD_INDEX = 0;
+  private static final int FIRST_INDEX = 0;
   private static final int SIZE = 8;
   private static final int APPENDED_COUNT = 12;
   private static final int START = 16;
@@ -33,16 +33,16 @@ public final class PackedList {
 
   private PackedList() {}
 
-  public static byte[] create(long headIndex) {
+  public static byte[] create(long firstIndex) {
     byte[] list = new byte[HEADER_BYTES];
-    Words.setWord(list, HEAD_INDEX, headIndex);
+    Words.setWord(list, FIRST_INDEX, firstIndex);
     setInt(list, START, HEADER_BYTES);
     setInt(list, END, HEADER_BYTES);
     return list;
   }
 
-  public static long getHeadIndex(byte[] list) {
-    return Words.getWord(list, HEAD_INDEX);
+  public static long getFirstIndex(byte[] list) {
+    return Words.getWord(list, FIRST_INDEX);
   }
 
   public static int getSize(byte[] list) {
@@ -91,7 +91,7 @@ public final class PackedList {
     for (long remaining = count; remaining > 0; remaining--) {
       setInt(list, START, skipItem(list, getInt(list, START)));
       addToInt(list, SIZE, -1);
-      Words.setWord(list, HEAD_INDEX, getHeadIndex(list) + 1);
+      Words.setWord(list, FIRST_INDEX, getFirstIndex(list) + 1);
     }
   }
 
@@ -104,11 +104,11 @@ public final class PackedList {
   }
 
   public static Runnable createUndoAction(byte[] list) {
-    long headIndex = getHeadIndex(list);
+    long firstIndex = getFirstIndex(list);
     long counts = Words.getWord(list, SIZE);
     long positions = Words.getWord(list, START);
     return () -> {
-      Words.setWord(list, HEAD_INDEX, headIndex);
+      Words.setWord(list, FIRST_INDEX, firstIndex);
       Words.setWord(list, SIZE, counts);
       Words.setWord(list, START, positions);
     };
@@ -118,7 +118,7 @@ public final class PackedList {
    * Writes {@code count} elements after the first {@code skippedCount}, with their index and count.
    */
   public static void writeRange(byte[] list, int skippedCount, int count, Encoder encoder) {
-    encoder.writeUnsigned(getHeadIndex(list) + skippedCount);
+    encoder.writeUnsigned(getFirstIndex(list) + skippedCount);
     encoder.writeUnsigned(count);
     int position = getInt(list, START);
     for (int index = 0; index < skippedCount + count; index++) {

@@ -27,7 +27,9 @@ public final class StateMemory {
   /** A checkpoint holds about four copies of its bytes until it is durable. */
   private static final int ALLOWANCE_DIVISOR = 12;
 
-  /** A value of 13% of the heap has filled it. */
+  /**
+   * The copies of a value while it is encoded, logged and flushed. One of 13% of a heap filled it.
+   */
   private static final int COPIES_PER_LARGE_VALUE = 8;
 
   private final Set<EvictableStore> stores;
