@@ -6,8 +6,8 @@ import dev.gtflow.api.codec.Text;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.FormatVersions;
 import dev.gtflow.runtime.state.format.StateSection;
+import dev.gtflow.runtime.state.table.DeltaBatch;
 import dev.gtflow.runtime.state.table.KeyTable;
-import dev.gtflow.runtime.state.table.RowDeltas;
 import dev.gtflow.runtime.state.table.SlotBindings;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies the changes that a {@link SectionWriter} wrote, in order. */
 final class SectionReader {
-  private static final int DIFFERENCE_BATCH_SIZE = 512;
 
   private final KeyedStore store;
   private final KeyTable table;
@@ -31,6 +30,8 @@ final class SectionReader {
   /** The columns that the writer's sections have last named. */
   private List<Column> sectionColumns = List.of();
 
+  private DeltaBatch deltas;
+
   private final Map<String, Column> restoredColumnsByName = new HashMap<>();
   private final KeyCache cache;
 
@@ -41,6 +42,7 @@ final class SectionReader {
     this.store = store;
     this.table = table;
     this.columns = columns;
+    deltas = new DeltaBatch(table, new int[0]);
   }
 
   /** Makes {@code skipped}, which the store does not have, consume the updates of their names. */
@@ -124,6 +126,7 @@ final class SectionReader {
     if (!names.isEmpty()) {
       sectionColumns =
           names.stream().map(isImport ? this::getImportedColumn : this::getRestoredColumn).toList();
+      deltas = new DeltaBatch(table, mapRowFields());
     }
     if (version >= SectionWriter.BATCH_DELTA_VERSION) {
       readRowDeltas(decoder, /* hasDistances= */ false);
@@ -178,43 +181,27 @@ final class SectionReader {
     return skippedColumnsByName.containsValue(column);
   }
 
-  /** Decodes a batch of differences before applying any, so that the rows' cache misses overlap. */
-  private void readRowDeltas(Decoder decoder, boolean hasDistances) {
-    int[] wordIndexes =
-        sectionColumns.stream()
-            .flatMapToInt(
-                column ->
-                    column instanceof RowColumn<?> row
-                        ? row.getWordIndexes()
-                            .map(index -> isSkipped(row) ? RowDeltas.NO_WORD : index)
-                        : IntStream.empty())
-            .toArray();
-    int[] positions = new int[DIFFERENCE_BATCH_SIZE + wordIndexes.length];
-    long[] differences = new long[positions.length];
-    int count = 0;
-    int writerSlot = -1;
-
-    for (long distance = decoder.readUnsigned(); distance != 0; distance = decoder.readUnsigned()) {
-      writerSlot = (hasDistances ? writerSlot : -1) + (int) distance;
-
-      int slot = findOrLoadSlot(writerSlot);
-      int endCount =
-          RowDeltas.readDelta(
-              decoder, table.getRowOffset(slot), wordIndexes, positions, differences, count);
-      count = slot == SlotBindings.NO_SLOT ? count : endCount;
-      if (count >= DIFFERENCE_BATCH_SIZE) {
-        addDifferences(positions, differences, count);
-        count = 0;
-      }
-    }
-    addDifferences(positions, differences, count);
+  /** Returns, for each row field of the section's writer, its word in the table's rows. */
+  private int[] mapRowFields() {
+    return sectionColumns.stream()
+        .flatMapToInt(
+            column ->
+                column instanceof RowColumn<?> row
+                    ? row.getWordIndexes().map(index -> isSkipped(row) ? DeltaBatch.NO_WORD : index)
+                    : IntStream.empty())
+        .toArray();
   }
 
-  private void addDifferences(int[] positions, long[] differences, int count) {
-    long[] rows = table.rows;
-    for (int index = 0; index < count; index++) {
-      rows[positions[index]] += differences[index];
+  private void readRowDeltas(Decoder decoder, boolean hasDistances) {
+    int writerSlot = -1;
+    for (long distance = decoder.readUnsigned(); distance != 0; distance = decoder.readUnsigned()) {
+      writerSlot = (hasDistances ? writerSlot : -1) + (int) distance;
+      deltas.readDelta(writerSlot, decoder);
+      if (deltas.isFull()) {
+        deltas.applyDeltas(bindings, this::findOrLoadSlot);
+      }
     }
+    deltas.applyDeltas(bindings, this::findOrLoadSlot);
   }
 
   private void readKeyUpdate(Decoder decoder, boolean isEarlierFormat, Predicate<Text> isLocalKey) {

@@ -1,6 +1,5 @@
 package dev.gtflow.runtime.state.table;
 
-import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.runtime.state.memory.MemoryAccount;
 import java.util.Arrays;
@@ -12,9 +11,6 @@ import java.util.Arrays;
  * rows. If most of those are selected once, {@link BatchRows} takes each first selection.
  */
 public final class RowDeltas {
-  /** The word index of a field whose differences {@link #readDelta} drops. */
-  public static final int NO_WORD = -1;
-
   private static final int MAX_RETAINED_WORD_COUNT = 1 << 21;
 
   private final KeyTable table;
@@ -174,26 +170,6 @@ public final class RowDeltas {
       }
     }
     return usedBits != 0;
-  }
-
-  /**
-   * Appends one slot's differences, and their positions in the table, from index {@code count} on.
-   * Returns the new count.
-   */
-  public static int readDelta(
-      Decoder decoder, int row, int[] wordIndexes, int[] positions, long[] differences, int count) {
-    int index = count;
-    for (int group = 0; group < wordIndexes.length; group += Long.SIZE) {
-      for (long mask = decoder.readUnsigned(); mask != 0; mask &= mask - 1) {
-        int wordIndex = wordIndexes[group + Long.numberOfTrailingZeros(mask)];
-        long difference = decoder.readLong();
-        if (wordIndex != NO_WORD) {
-          positions[index] = row + wordIndex;
-          differences[index++] = difference;
-        }
-      }
-    }
-    return index;
   }
 
   private int getFieldOffset(int slot) {
