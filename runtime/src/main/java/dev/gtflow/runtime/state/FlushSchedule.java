@@ -2,6 +2,7 @@ package dev.gtflow.runtime.state;
 
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.runtime.run.RunContext;
+import dev.gtflow.runtime.state.memory.StateMemory;
 import dev.gtflow.runtime.state.table.KeyTable;
 import java.util.concurrent.TimeUnit;
 
@@ -31,6 +32,30 @@ final class FlushSchedule {
    */
   private static final int LARGE_TAIL_DIVISOR = 3;
 
+  /**
+   * While the node has free memory, the tail may be this multiple of the rows' size. Deltas are
+   * replayed quickly, whereas each flush of a table makes the task write its heads three times: in
+   * the run, in a sweep, and in their next updates.
+   */
+  private static final int ROW_TAIL_FACTOR = 2;
+
+  /**
+   * How many more times a head that the runs already had counts toward the size of a flush, which
+   * sets the length of the next tail. Its key will probably be logged whole again. Without the
+   * weight, those updates alone would start the next flush, and a large table would never get to
+   * log deltas.
+   */
+  private static final int REWRITTEN_HEAD_WEIGHT = 3;
+
+  /**
+   * While the node has free memory, such heads beyond {@link #SMALL_HEAD_BYTES} count this much
+   * more.
+   */
+  private static final int LARGE_TABLE_WEIGHT = 2;
+
+  /** Up to this size of the heads, a tail is at most 64 MiB, which a failover replays quickly. */
+  private static final long SMALL_HEAD_BYTES = 16 << 20;
+
   private final KeyedStore store;
   private final RunContext context;
   private boolean isDue;
@@ -56,6 +81,13 @@ final class FlushSchedule {
   /** Returns whether the tail must stop growing until a flush is stored. */
   boolean isTailFull() {
     return unflushedBytes > (isFlushing ? 1 : 2) * getMaxUnflushedBytes();
+  }
+
+  /** Returns what a flush's heads of keys that the runs already had add to its cost. */
+  long weighRewrittenHeads(long byteCount) {
+    long largeBytes =
+        store.getNodeMemory().isScarce() ? 0 : Math.max(0, byteCount - SMALL_HEAD_BYTES);
+    return REWRITTEN_HEAD_WEIGHT * byteCount + LARGE_TABLE_WEIGHT * largeBytes;
   }
 
   void requestFlush() {
@@ -105,8 +137,11 @@ final class FlushSchedule {
   }
 
   private long getMaxUnflushedBytes() {
+    StateMemory memory = store.getNodeMemory();
+    long rowBytes = memory.isScarce() ? 0 : (long) Long.BYTES * store.getTable().rows.length;
+    long ownBytes = Math.max(store.getUsedBytes() / LARGE_TAIL_DIVISOR, ROW_TAIL_FACTOR * rowBytes);
     return Math.max(
-        store.getNodeMemory().getLimitBytes() / TAIL_DIVISOR,
-        Math.min(store.getUsedBytes(), store.getNodeMemory().getLimitBytes()) / LARGE_TAIL_DIVISOR);
+        memory.getLimitBytes() / TAIL_DIVISOR,
+        Math.min(ownBytes, memory.getLimitBytes() / LARGE_TAIL_DIVISOR));
   }
 }

@@ -44,14 +44,6 @@ public final class StateLog implements CheckpointParticipant {
    */
   private static final int MIN_UNLOGGED_DIVISOR = 32;
 
-  /**
-   * How many more times a head that the runs already had counts toward the size of a flush, which
-   * sets the length of the next tail. Its key will probably be logged whole again. Without the
-   * weight, those updates alone would start the next flush, and a large table would never get to
-   * log deltas.
-   */
-  private static final int REWRITTEN_HEAD_WEIGHT = 3;
-
   /** A store keeps the buffer of its sections up to this size, or this fraction of its own. */
   private static final long RETAINED_BUFFER_BYTES = 4 << 20;
 
@@ -542,7 +534,7 @@ public final class StateLog implements CheckpointParticipant {
     passFlushBytes =
         meter.getStatistics().flushedBytes()
             - previousBytes
-            + REWRITTEN_HEAD_WEIGHT * flusher.getRewrittenHeadBytes();
+            + schedule.weighRewrittenHeads(flusher.getRewrittenHeadBytes());
   }
 
   private StateSection.Root createRoot(ManifestSnapshot manifest) {
