@@ -27,11 +27,30 @@ With full windows the task holds **250,000 events/s at 5.7 µs**, exactly, with 
         --warmup 45 --duration 35 --set jvm.options=-XX:ActiveProcessorCount=4
 
 One run on an idle AMD EPYC with 32 cores, with automatic partitions, took 1.3 to 1.8 million events/s for 20 s, and then **about 650,000 on 7 to 8 cores**. It was over 80 s behind, with 22 GB on the three disks, when it was stopped unchecked.
-That is five times the CPU time of one task's fill. The cause is not known. The overloaded fill probably caused splits, whose tasks copy their runs and flush small ones: twelve fixed tasks on one local node evicted heads during the fill, and took
+That is five times the CPU time of one task's fill. The next section has one cause. The overloaded fill probably caused splits, whose tasks copy their runs and flush small ones: twelve fixed tasks on one local node evicted heads during the fill, and took
 at least three times as long for each event, although with uncompiled code.
+
+## The read-ahead was evicted
+
+A profile of four tasks on one node of 1 GiB showed page reads during the *fill*, in which nothing expires: the readers' threads took 13% of the CPU time, and deferred records 20%. Each event peeks at its list's first element.
+A list read 256 bytes ahead, and then 4 KiB whatever the memory, which is 200 MB for 50,000 trucks. Each eviction dropped all of it, mostly unused.
+
+Under memory pressure, a column's lists now read a quarter of their store's size ahead, and evictions spare that.
+
+    gtflow bench --preset routine --nodes 1 --partitions 4 --param plainState=true --trucks 50000 --customers 500 --gateways 1 \
+        --rate 150000 --fill-rate 600000 --retire-ms 15000 --warmup 20 --duration 30
+
+| One exact run each, with the load on two cores of a busy machine, partly under a profiler | Before | After |
+|---|---|---|
+| Fill from 40 to 90 s, events/s, on 1.4 cores | 387,000 to 506,000; mean 449,000 | 516,000 to 653,000; mean 605,000 |
+| The readers' threads in that time | 13% | 6% |
+| Lookups of 500 queues in `StoreBoundsTest`, without those of heads | 27,200 | 7,500 |
+
+The target is 250,000 events/s for each of three nodes, with three copies. It was **not measured again**. With full windows both runs took 160,000 to 440,000 events/s while they caught up, with a quarter of the time in the JIT compiler before the change,
+so they do not show whether that phase gained. After it, the fill's largest shares are that compiler (19%) and the collector (14%).
 
 ## What remains, in order
 
-1. Repeat that run with `--partitions 3`, and profile many tasks on one node.
+1. Repeat the run of three nodes on an idle machine.
 2. Maps with random keys still insert into sorted pages.
 3. Store a list's elements in blocks, which merges would copy whole.

@@ -122,11 +122,33 @@ the heads. With a million keys in one task and three servers on three busy cores
 | `9acb93c8` | 838, 869 | 55, 56 | 0.35 to 0.40 s |
 | `bebc9001` | 1,273, 1,311 | 175, 175 | 1.0 s |
 
-**The regression remains.** Its cause is the cycle: about every 13 s a task writes each head three times, as a whole update, in the flush and in a sweep. Batch deltas have a longer slot number, and repeat for hot keys, which may shorten that cycle.
+**That was a regression.** Its cause is the cycle: about every 13 s a task writes each head three times, as a whole update, in the flush and in a sweep. Batch deltas have a longer slot number, and repeat for hot keys, which may shorten that cycle.
 
 The commit "Flush a large table of rows a third as often" allowed a tail of five times the heads, and the next one removed it. With one task and one copy on three busy cores, it took 950 ns and 26 disk bytes an event, instead of
 1,080 and 47, in one run each. But with three servers there, a kill had no output for the 5 s until the node's return, and 13 s in all. The short tail had output after 5.2 and 6.0 s, although that return then stalled it for 12 and 17 s.
 Those cores were saturated, so the price needs a run on idle ones.
+
+A later profile of three servers, without the JIT compiler's share, had 32% in batches, 46% in that cycle (estimated from flushes, whole updates, merges and their share of the bytes), and the rest in deltas and output. A longer tail is thus the only
+small change that helps, and it costs replay time. Half of a replay was two cache misses for each batch delta, one after the other; `DeltaBatch` now overlaps them.
+
+| Replay of a million keys, in a microbenchmark on busy cores; three runs each | Before | With `DeltaBatch` |
+|---|---|---|
+| A tail of 202 MB, as before | 2.0 to 2.5 s | 1.3 to 1.4 s |
+| A tail of 321 MB | 2.8 to 3.1 s | 2.1 to 2.2 s |
+
+That gain pays for a tail of about three times the heads, which `FlushSchedule` now allows above 16 MiB of them while the node has free memory.
+
+    gtflow bench --trucks 1000000 --window-ms 625000 --gateways 1 --rate 400000 --partitions 1 --set jvm.options=-Xmx4g --warmup 75 --duration 70
+
+| One exact run each; three servers and the load on two busy cores | ns an event | Disk bytes an event | Time between flushes | p99 of acknowledgments |
+|---|---|---|---|---|
+| `9acb93c8` | 1,159 | 62 | | 0.35 s |
+| A tail of twice the heads | 1,400 | 142 | 21 s | 1.0 s |
+| Three times, as now | 1,277 | 114 | 40 s | 0.9 s |
+| Four times, while the load generator ran 15% slower | 1,331 | 80 | 48 s | 2.4 s |
+
+**Half of the regression remains**, and no failover was timed with the longer tail. Between flushes the cluster takes about 900 ns an event on these cores, so even an endless tail would miss the target of 600.
+Loading only a delta's own cache lines, instead of its row's, gained nothing.
 
 ## Large values
 
@@ -143,7 +165,7 @@ A third of Flink's CPU time therefore needs a cheaper path for each byte, and no
 
 ## What remains, in order
 
-1. Large tables of rows: a flush of nearly all keys could replace the base, and first updates could refer to the stored head. Measure the longer tail's failover on idle cores.
+1. Large tables of rows: a flush of nearly all keys could replace the base, and first updates could refer to the stored head. Time the failover of a million keys on idle cores.
 2. A flush runs on the task's thread, and sorts all dirty keys at once: about 0.8 s for a million keys.
 3. One call that writes more than the memory cannot wait for its flush to be stored.
 4. Placement and `status` still weigh the state that cannot be evicted (`StateCapacity`), which is now tiny. That code can probably go.
