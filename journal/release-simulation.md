@@ -17,6 +17,7 @@ A first version waited for all mutations after each batch of seeds. One slow bat
 | `kafka_continues_unknown_stream_anywhere` | A stream's second batch seldom existed before the first was stored | A stream's first batch has two records, and its leader changes often until then |
 | `chained_flush_omits_upstream` | A fused job acknowledges input only after its output, so no flush found a backlog upstream | A slow stage behind a channel, and a slowdown before half of the flushes |
 | `chained_key_selector_is_ignored` | Every simulated sink stored hashes | Half of the chained runs have JSON that the producers parse. Two wrong guesses came first: a sink directly behind the source, and JSON that the source parses. Both have known keys |
+| `receipt_covers_held_frames`, which the first whole run found | Since two relays share a cell's shards, its test killed a relay that did not hold the frame | The test runs for both relays |
 
 ## New checks
 

@@ -90,18 +90,20 @@ class OverlayTest extends OverlayFixture {
     assertThat(target.partArrivalMillis).hasSize(2);
   }
 
-  @Test
-  void givesNoReceiptForAFrameThatWaitsForAWave() {
+  /** Two relays share a cell's shards. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 21})
+  void givesNoReceiptForAFrameThatWaitsForAWave(int relayIndex) {
     startClusterWithWaves();
     Endpoint target = endpoints.get(25);
     endpoints.get(15).sendMulticast(1, 0);
     runMillis(10);
-    // This makes relay 20 write to relay 10 at once.
-    endpoints.get(20).sendMulticast(2, 0);
+    // This makes the relay write to the origin's relay at once.
+    endpoints.get(relayIndex).sendMulticast(2, 0);
     runMillis(10);
     assertThat(target.parts).isEmpty();
 
-    endpoints.get(20).process.kill();
+    endpoints.get(relayIndex).process.kill();
     runMillis(200);
 
     assertThat(target.parts).contains(new Part(1, Bytes.EMPTY, 25));
