@@ -147,8 +147,11 @@ That gain pays for a tail of about three times the heads, which `FlushSchedule` 
 | Three times, as now | 1,277 | 114 | 40 s | 0.9 s |
 | Four times, while the load generator ran 15% slower | 1,331 | 80 | 48 s | 2.4 s |
 
-**Half of the regression remains**, and no failover was timed with the longer tail. Between flushes the cluster takes about 900 ns an event on these cores, so even an endless tail would miss the target of 600.
+**Half of the regression remains.** Between flushes the cluster takes about 900 ns an event on these cores, so even an endless tail would miss the target of 600.
 Loading only a delta's own cache lines, instead of its row's, gained nothing.
+
+The price in failover time is uncertain. On those two cores, which a failover saturates, two kills at 250,000 events/s stalled the keys for 9.3 and 9.6 s before both changes, and for **9.4 and 12.4 s** after them; the output was exact.
+Each run also had one failover of a healthy node, and after the changes one return stalled for 9.4 s instead of 1.2 s. If idle cores confirm a price, deleting `LARGE_TABLE_WEIGHT` restores the short tail and keeps the faster replay.
 
 ## Large values
 
