@@ -49,6 +49,8 @@ enum Fault {
   CODE_CHANGE,
   REPARTITION,
   RANGE_CHANGES,
+  /** Ranges change hundreds of times, during all other faults of the run. */
+  CONTINUOUS_RANGE_CHANGES,
   AUTO_PARTITIONS,
   ABORTED_CHANGE,
   STATE_REWRITE,

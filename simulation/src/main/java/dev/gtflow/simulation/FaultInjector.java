@@ -137,6 +137,7 @@ final class FaultInjector {
       case REPARTITION -> administrator.repartitionJob();
       case RANGE_CHANGES ->
           workload.changeRangesFor(schedule.drawDuration().multipliedBy(random.nextInt(1, 4)));
+      case CONTINUOUS_RANGE_CHANGES -> workload.changeRangesFor(Duration.ofMinutes(5));
       case ABORTED_CHANGE -> {
         CompletableFuture<Void> trigger = new CompletableFuture<>();
         simulator.schedule(schedule.drawDuration().toNanos() / 16, () -> trigger.complete(null));

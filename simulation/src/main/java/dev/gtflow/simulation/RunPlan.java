@@ -62,6 +62,9 @@ record RunPlan(
               random,
               List.of(Fault.CODE_CHANGE, Fault.REPARTITION, Fault.RANGE_CHANGES, Fault.BACKUP)));
     }
+    if (faults.contains(Fault.CONTINUOUS_RANGE_CHANGES)) {
+      faults.addAll(List.of(Fault.BACKUP, Fault.CODE_CHANGE));
+    }
     if (faults.contains(Fault.CLUSTER_RESTORE)) {
       // Older copies of all servers rightly have older tokens.
       faults.removeIf(Fault.SCOPED_TOKENS::equals);
@@ -107,7 +110,8 @@ record RunPlan(
     if (faults.contains(Fault.RESIZE)) {
       return random.nextInt(1, 7);
     }
-    return random.nextInt(25) == 0
+    // Hundreds of range changes take minutes of CPU time in a wide cluster.
+    return random.nextInt(25) == 0 && !faults.contains(Fault.CONTINUOUS_RANGE_CHANGES)
         ? random.nextInt(MIN_WIDE_MACHINE_COUNT, MAX_WIDE_MACHINE_COUNT + 1)
         : choose(random, List.of(3, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7, 9));
   }
@@ -117,6 +121,11 @@ record RunPlan(
     for (int index = random.nextInt(2, 10); index > 0; index--) {
       boolean isRequired = index % 3 == 1 && !requiredFaults.isEmpty();
       faults.add(choose(random, isRequired ? requiredFaults : List.of(Fault.values())));
+    }
+    if (!requiredFaults.contains(Fault.CONTINUOUS_RANGE_CHANGES) && random.nextInt(3) > 0) {
+      // Such a run costs as much as several others.
+      faults.replaceAll(
+          fault -> fault == Fault.CONTINUOUS_RANGE_CHANGES ? Fault.RANGE_CHANGES : fault);
     }
     if (isTimed(faults)) {
       // Steps may reach a majority of the clocks, which rightly changes the cluster's time.

@@ -17,6 +17,11 @@ final class SeedRun {
   private static final int MAX_FAULT_COUNT = 16;
   private static final Duration MAX_INJECTION_DURATION = Duration.ofSeconds(90);
 
+  /** A run with continuous range changes injects faults until it has made this many. */
+  private static final int MIN_CONTINUOUS_CHANGE_COUNT = 200;
+
+  private static final Duration MAX_CONTINUOUS_DURATION = Duration.ofMinutes(3);
+
   /** The time within which the status must reflect a failure. */
   private static final Duration DETECTION_TIMEOUT = Duration.ofSeconds(10);
 
@@ -94,7 +99,10 @@ final class SeedRun {
   }
 
   private Result runToEnd() {
-    int faultCount = injectFaults(injector, faults);
+    int faultCount =
+        faults.contains(Fault.CONTINUOUS_RANGE_CHANGES)
+            ? injectFaultsDuringRangeChanges()
+            : injectFaults(injector, faults);
     if (faults.contains(Fault.TOLERATED_FAILURES)) {
       destroyToleratedMachines();
     } else {
@@ -111,7 +119,9 @@ final class SeedRun {
     long recordCount = workload.verifyStoredOutput();
     workload.verifyReaderGroup();
     workload.verifyQueries();
-    recordFeatureIf(workload.awaitRangeChanges() >= 100, Feature.HUNDRED_RANGE_CHANGES);
+    recordFeatureIf(
+        workload.awaitRangeChanges() >= MIN_CONTINUOUS_CHANGE_COUNT,
+        Feature.HUNDREDS_OF_RANGE_CHANGES);
     workload.getBottlenecks().awaitIdleStatus();
     if (faults.contains(Fault.CLUSTER_RESTORE)) {
       new ClusterRestore(schedule.getSimulator(), schedule.getWorkload())
@@ -142,6 +152,20 @@ final class SeedRun {
       target.injectFault(timing.choose(kinds));
     }
     timing.getWorkload().runFor(timing.drawDuration().dividedBy(2));
+    return faultCount;
+  }
+
+  private int injectFaultsDuringRangeChanges() {
+    long deadlineNanos = simulator.nowNanos() + MAX_CONTINUOUS_DURATION.toNanos();
+    int faultCount = 0;
+    while (workload.countRangeChanges() < MIN_CONTINUOUS_CHANGE_COUNT
+        && simulator.nowNanos() < deadlineNanos) {
+      // A fault that checks for progress has stopped the changes.
+      injector.injectFault(Fault.CONTINUOUS_RANGE_CHANGES);
+      workload.runFor(schedule.drawDuration().dividedBy(2));
+      injector.injectFault(schedule.choose(faults));
+      faultCount++;
+    }
     return faultCount;
   }
 

@@ -248,6 +248,10 @@ final class Workload {
       awaitOperation("the read of the partition readers' sink", wholeSink);
       partitionReaders.checkOrder(wholeSink.join());
     }
+    return countRangeChanges();
+  }
+
+  int countRangeChanges() {
     return rangeChangers.stream().mapToInt(RangeChanger::getChangeCount).sum();
   }
 
