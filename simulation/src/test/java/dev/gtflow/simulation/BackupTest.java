@@ -143,11 +143,14 @@ class BackupTest {
   void aRepeatContinuesAnInterruptedRestore() {
     workload.finishInput(TIMEOUT);
     List<StampedEvent> expected = readEvents();
-    backUpJob();
+    int logCount = backUpJob().manifest().cut().logs().size();
     deleteJob();
+    assertThat(simulator.runUntil(() -> countLogs() == 0, TIMEOUT)).isTrue();
 
     cluster.startBackupClient(repository).restoreJob(Optional.empty(), ChannelTypesJob.NAME, false);
-    simulator.runFor(Duration.ofMillis(500));
+    assertThat(simulator.runUntil(() -> countLogs() >= logCount / 2, TIMEOUT)).isTrue();
+    // Reads of the repository take up to 300 ms, so only some logs have their entries by then.
+    simulator.runFor(Duration.ofMillis(100));
     cluster.killClients();
     assertThat(simulator.await(cluster.startAdminClient().getStatus(), TIMEOUT).jobs())
         .extracting(JobSummary::state)
@@ -157,6 +160,17 @@ class BackupTest {
 
     assertThat(readEvents()).containsExactlyInAnyOrderElementsOf(expected);
     assertThatThrownBy(this::restoreJob).hasMessageContaining("already exists");
+  }
+
+  private int countLogs() {
+    return cluster
+        .getServers()
+        .get(0)
+        .getNode()
+        .getControl()
+        .getLogCatalog()
+        .getSegmentLists()
+        .size();
   }
 
   private BackupClient.Result backUpJob() {

@@ -83,6 +83,28 @@ class RangeLeftoverTest {
     assertCounts(job.readToEnd(ReaderOptions.TO_END).records(), 1, 1_000);
   }
 
+  /** A call to the simulated repository takes 150 ms on average, and each range has a log. */
+  @Test
+  void backupAndRestoreOverlapTheCopiesOfSmallLogs() {
+    RangeTestJob job = new RangeTestJob(4, Map.of());
+    AsyncProducer producer = job.job.openProducer(RangeTestJob.SOURCE);
+    applyChanges(job, 150, () -> job.sendLines(producer));
+    job.waitForLayout(layout -> layout.changes().isEmpty());
+    BackupRepository repository = new BackupRepository(new MemoryStore());
+    Duration timeout = Duration.ofSeconds(5);
+
+    job.simulator.await(
+        job.cluster.startBackupClient(repository).backUpJob(RangeTestJob.NAME), timeout);
+    job.await(job.job.startChange(ChangeJob.Action.DELETE));
+    job.simulator.await(
+        job.cluster
+            .startBackupClient(repository)
+            .restoreJob(Optional.empty(), RangeTestJob.NAME, false),
+        timeout);
+
+    assertCounts(job.readToEnd(ReaderOptions.TO_END).records(), 1, 150);
+  }
+
   @Test
   void pausedProducerAndBookmarkContinueAfterManyChanges() {
     RangeTestJob job = new RangeTestJob(2, Map.of());

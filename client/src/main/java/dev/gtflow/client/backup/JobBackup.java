@@ -213,10 +213,15 @@ final class JobBackup {
     };
   }
 
-  private CompletableFuture<?> copyLog(LogRange range) {
+  private CompletableFuture<?> copyLog(LogRange range, CopyScheduler.Permit permit) {
     LogBackup backup =
         new LogBackup(
-            transfer, pinId, range, getChunks(range.log()), byteCount -> copiedBytes += byteCount);
+            transfer,
+            pinId,
+            range,
+            permit,
+            getChunks(range.log()),
+            byteCount -> copiedBytes += byteCount);
     pinnedLogs.put(range.log(), backup::getNextIndex);
     return backup.start().thenRun(() -> pinnedLogs.remove(range.log()));
   }

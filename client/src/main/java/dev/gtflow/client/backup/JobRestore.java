@@ -52,7 +52,9 @@ final class JobRestore {
         .thenCompose(
             job ->
                 transfer
-                    .copyLogs(cut.logs(), range -> new LogRestore(job.jobId(), range).start())
+                    .copyLogs(
+                        cut.logs(),
+                        (range, permit) -> new LogRestore(job.jobId(), range, permit).start())
                     .exceptionallyCompose(failure -> deleteIfDamaged(job.jobId(), failure))
                     .thenCompose(
                         written ->
@@ -84,12 +86,14 @@ final class JobRestore {
    */
   private final class LogRestore {
     private final LogRange range;
+    private final CopyScheduler.Permit permit;
     private final LogId target;
     private final Deque<BackupManifest.Chunk> unreadChunks;
     private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
     private long nextIndex;
 
-    LogRestore(long jobId, LogRange range) {
+    LogRestore(long jobId, LogRange range, CopyScheduler.Permit permit) {
+      this.permit = permit;
       this.range = range;
       LogId source = range.log();
       target = new LogId(source.task().withJobId(jobId), source.kind(), source.name());
@@ -110,8 +114,9 @@ final class JobRestore {
 
     private CompletableFuture<?> copyNextChunk() {
       BackupManifest.Chunk chunk = unreadChunks.remove();
-      return transfer
-          .callRepository(repository -> repository.readChunk(chunk))
+      return permit
+          .reserveBytes(chunk.sizeBytes())
+          .thenCompose(unused -> transfer.callRepository(repository -> repository.readChunk(chunk)))
           .thenAcceptBoth(
               lastWrite,
               (entries, unused) ->

@@ -18,6 +18,7 @@ final class LogBackup {
   private final Transfer transfer;
   private final long runId;
   private final LogRange range;
+  private final CopyScheduler.Permit permit;
   private final NavigableMap<Long, BackupManifest.Chunk> chunksByFirstIndex;
   private final LongConsumer onBytesCopied;
   private final List<Bytes> unwrittenEntries = new ArrayList<>();
@@ -29,11 +30,13 @@ final class LogBackup {
       Transfer transfer,
       long runId,
       LogRange range,
+      CopyScheduler.Permit permit,
       NavigableMap<Long, BackupManifest.Chunk> chunksByFirstIndex,
       LongConsumer onBytesCopied) {
     this.transfer = transfer;
     this.runId = runId;
     this.range = range;
+    this.permit = permit;
     this.chunksByFirstIndex = chunksByFirstIndex;
     this.onBytesCopied = onBytesCopied;
     nextIndex = range.firstIndex();
@@ -82,6 +85,8 @@ final class LogBackup {
     long gapEndIndex =
         Objects.requireNonNullElse(chunksByFirstIndex.higherKey(nextIndex), range.endIndex());
     return readEntries(nextIndex, gapEndIndex)
+        .thenCompose(
+            entries -> permit.reserveBytes(Bytes.sumLengths(entries)).thenApply(unused -> entries))
         .thenCompose(
             entries -> {
               unwrittenEntries.addAll(entries);

@@ -14,18 +14,15 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.rpc.Messenger;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** What one backup or restore uses to reach the cluster and the repository. Main loop only. */
 final class Transfer {
@@ -38,7 +35,6 @@ final class Transfer {
   private static final Duration REPOSITORY_TIMEOUT = Duration.ofMinutes(10);
 
   private static final long MIN_CALL_TIMEOUT_NANOS = SECONDS.toNanos(3);
-  private static final int PARALLEL_LOG_COUNT = 4;
 
   /** A blocking call to the repository. */
   interface RepositoryCall<T> {
@@ -131,17 +127,10 @@ final class Transfer {
     return result;
   }
 
-  /** Copies several logs at once. After a failure, it waits only for those that have begun. */
   CompletableFuture<Void> copyLogs(
-      List<LogRange> ranges, Function<LogRange, CompletableFuture<?>> copier) {
-    Deque<LogRange> waiting = new ArrayDeque<>(ranges);
-    return CompletableFuture.allOf(
-        Stream.generate(
-                () ->
-                    repeatWhile(() -> !waiting.isEmpty(), () -> copier.apply(waiting.remove()))
-                        .whenComplete((unused, failure) -> waiting.clear()))
-            .limit(PARALLEL_LOG_COUNT)
-            .toArray(CompletableFuture<?>[]::new));
+      List<LogRange> ranges,
+      BiFunction<LogRange, CopyScheduler.Permit, CompletableFuture<?>> copier) {
+    return new CopyScheduler(loop, ranges, copier).copyLogs();
   }
 
   private CompletableFuture<Peer> findOwner(TaskId task) {
