@@ -23,15 +23,16 @@ The length of an outage is unknown, so this is the break-even rule: below its li
 
 | Clients cut off, of 20 | Small state | 1 GiB on the node |
 |---|---|---|
-| 1 | 20 s | 30 s, the limit |
-| 5 | 4 s, as before | 30 s |
+| 1 | 20 s | 20 s, the limit |
+| 5 | 4 s, as before | 20 s |
 | 20 | 4 s, as before | 11 s |
 
-The limit is half of the clients' shortest default timeout for reads and writes. The price is that a single client that stays cut off waits up to 30 s instead of 4 s, and its state queries, which time out after 10 s, fail meanwhile.
+The limit was first 30 s, half of the clients' shortest default timeout. That broke the promise of progress, which includes the move: one of 41 producers waited 31.1 s on three real servers.
+The price is that a single client that stays cut off waits up to 20 s instead of 4 s, and its state queries, which time out after 10 s, fail meanwhile.
 
 | Alternative | Why not |
 |---|---|
 | A longer constant | It delays the move also when all clients are cut off, and the 30 s of `LargeClusterTest` have no room for it |
 | Another server forwards the client's traffic | No move at all, but only small producers have a proxy. Readers, queries and flushes would each need one |
 
-**Tests.** `UnreachableOwnerTest.oneOfTwentyClientsMovesNoTaskByAShortOutage` and `PartitionTest.largeStateDelaysTheMoveForAClient` fail without the wait. `clientsThatStayCutOffAreServed` bounds it. It has not run on real machines.
+**Tests.** `UnreachableOwnerTest.oneOfTwentyClientsMovesNoTaskByAShortOutage` and `PartitionTest.largeStateDelaysTheMoveForAClient` fail without the wait. `clientsThatStayCutOffAreServed` and `oneOfFortyClientsIsAcknowledgedWithinThirtySeconds` bound it. It has not run on real machines.

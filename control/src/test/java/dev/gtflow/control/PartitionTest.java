@@ -216,9 +216,9 @@ class PartitionTest {
     assertThat(cluster.listTaskCounts()).containsOnly(1);
   }
 
-  /** A move of 1,500 MiB is estimated at 16 s. No client waits more than 30 s for one. */
+  /** A move of 1,500 MiB is estimated at 16 s. No client waits more than 20 s for one. */
   @ParameterizedTest
-  @CsvSource({"1500, 16", "100000, 30"})
+  @CsvSource({"1500, 16", "100000, 20"})
   void largeStateDelaysTheMoveForAClient(long storedMebibytes, int expectedSeconds) {
     TestNode owner = cluster.nodes.get(0);
     owner

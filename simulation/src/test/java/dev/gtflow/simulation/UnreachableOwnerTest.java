@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,7 +70,7 @@ class UnreachableOwnerTest {
   @ParameterizedTest
   @CsvSource({"0, 5", "1, 5", "2, 5", "0, 12"})
   void oneOfTwentyClientsMovesNoTaskByAShortOutage(int serverIndex, int outageSeconds) {
-    TwentyProducers job = new TwentyProducers(serverIndex);
+    ManyProducers job = new ManyProducers(serverIndex, 20);
 
     job.disconnectProducers(1);
     job.sendLinesFor(outageSeconds);
@@ -84,7 +85,7 @@ class UnreachableOwnerTest {
   @ParameterizedTest
   @CsvSource({"1, 25", "5, 8", "20, 8"})
   void clientsThatStayCutOffAreServed(int clientCount, int maxSeconds) {
-    TwentyProducers job = new TwentyProducers(1);
+    ManyProducers job = new ManyProducers(1, 20);
 
     job.disconnectProducers(clientCount);
     job.sendLinesFor(maxSeconds);
@@ -92,6 +93,20 @@ class UnreachableOwnerTest {
     assertThat(job.server.getNode().getControl().getRecentFailovers())
         .extracting(Failover::nodeId)
         .containsExactly(job.server.getId());
+    job.verifyOutput();
+  }
+
+  /** The other clients would justify a longer wait than the promise of progress allows. */
+  @Test
+  void oneOfFortyClientsIsAcknowledgedWithinThirtySeconds() {
+    ManyProducers job = new ManyProducers(1, 40);
+
+    job.disconnectProducers(1);
+    job.sendLinesFor(1);
+    CompletableFuture<?> flushed = job.producers.get(0).flush();
+    job.sendLinesFor(29);
+
+    assertThat(flushed).isCompleted();
     job.verifyOutput();
   }
 
@@ -227,7 +242,7 @@ class UnreachableOwnerTest {
   }
 
   /** A job with a task on each of three servers, to all of which 20 client processes send. */
-  private static final class TwentyProducers {
+  private static final class ManyProducers {
     final Simulator simulator = new Simulator(1);
     final SimulatedNode server;
     private final DeployedJob job =
@@ -239,12 +254,12 @@ class UnreachableOwnerTest {
                     .writeTo("out", Guarantee.unordered().exactlyOnce()),
             new DeployOptions(Map.of(), Optional.of(3), Map.of(), true, Map.of()));
     private final List<Peer> addresses = new ArrayList<>();
-    private final List<AsyncProducer> producers = new ArrayList<>();
+    final List<AsyncProducer> producers = new ArrayList<>();
     private final List<String> sentLines = new ArrayList<>();
 
-    TwentyProducers(int serverIndex) {
+    ManyProducers(int serverIndex, int producerCount) {
       server = job.getCluster().getServers().get(serverIndex);
-      for (int index = 0; index < 20; index++) {
+      for (int index = 0; index < producerCount; index++) {
         SimulatedProcess client = job.getCluster().startClient(Permission.PRODUCE);
         AsyncProducer producer =
             new AsyncProducer(

@@ -14,8 +14,8 @@ final class ClientLinkTable {
   /** The stall of a task without state when it moves. */
   private static final long MIN_MOVE_NANOS = SECONDS.toNanos(1);
 
-  /** Half of the shortest default timeout of a client's reads and writes. */
-  private static final long MAX_WAIT_NANOS = SECONDS.toNanos(30);
+  /** Progress must resume within 30 s, which also include the move. */
+  private static final long MAX_WAIT_NANOS = SECONDS.toNanos(20);
 
   private record Run(String nodeId, long startId) {}
 
