@@ -134,6 +134,66 @@ The question: do the routine and the billion case hold on real disks and sockets
 - Six servers with two load processes rehearsed the `cluster` preset at 150 million events and 280,000 events/s: exact, with a p99 of 0.46 s, and at most 1 s across a lost and an added server.
 - Ballast that only grows once left a machine without memory for its programs' pages. Let it shrink.
 
+## Why three machines stall
+
+Two further runs at `7718f49b` had a profiler in the servers. Both fell behind and were ended unchecked, so they give causes and no figures.
+
+| % of the servers' CPU time, over 30 s | Routine | Two servers left | The added server | After a restart of all | Billion, one server |
+|---|---|---|---|---|---|
+| Cores of a server, of which the network's tunnels take up to one more | 1.3 | 2.0 | 2.0 | 2.4 | 1.8 |
+| JIT compilers | 8 | 8 | **58** | **45** | Under 1 |
+| Tasks | 50 | 48 | 11 | 25 | 51 |
+| Main and I/O loops | 19 | 13 | 12 | 11 | 15 |
+| Collector | 8 | **17** | 4 | 5 | 13 |
+| Page reads | 5 | 7 | 3 | 7 | 12 |
+| Extents and merges | 7 | 6 | 4 | 3 | 6 |
+
+- **A new JVM compiles for its first 30 s**, on cores that the backlog needs. That explains the stalls after a server is added and after a restart. The restores themselves took 1 to 4 s.
+- **Two servers collect fully every 1.5 s**, and pause for 22% of the time, since queued input is promoted. One of them was saturated, and they held 1.3 of the 1.5 million events/s.
+- **The balancer caused most of the billion case's backlog.** One host withheld one or two cores, so a task left it. A cold task's waits for state count as load, so its new node seemed overloaded in turn: 25 moves in 8 minutes, and after most of those to the slow host the job ran
+  at a fifth of its rate for 30 to 60 s. A move for load now waits a second for each 12 MiB of the task's state, as a split does, unless its target is unused.
+
+## 64 servers
+
+The question: does one job with 20 billion remembered events hold 3 million events/s on 64 servers of two cores and 1 GiB, with relayed traffic and coded stripes, and how long does a lost server stall it? One machine cannot hold 64 such heaps and their disks.
+
+The stripes have 63 members, of which 29 hold data, so almost every page read is remote. Servers had TLS, heaps of 614 MiB and ballast, and eight machines of eight cores sent the load. It took six attempts within an hour; **only the last, with 12 billion events, ran to its end.**
+
+| Attempt | What showed | Cause | Change |
+|---|---|---|---|
+| 1, 2 | About 5 million events/s. Only 43 and 32 servers had tasks, and most of those two heavy ones | Tasks without a measured load counted as light, and light tasks avoid relays and hosts that withhold CPU time. The first guess, a deployment before all servers had joined, was wrong | A new stage with a task for each server uses all of them |
+| | A server without a task used up to 1.4 of its two cores | The tunnels took 0.3 to 0.6 cores, and the hosts withheld up to 0.7 | Machines of three cores, with `-XX:ActiveProcessorCount=2` |
+| 3 | 11 million events/s for 90 s, and then **a collapse** to 0.4 million. Four servers ran out of heap | Full collections of 250 ms exceeded the hedge delay. Each hedge reads 29 shards, 2 MB for a merge's read-ahead, which caused more collections. A server served 3,600 reads a second | Hedges have a budget equal to the direct reads, and read-ahead waits 1 s. Made together with the parallel collector: 125 reads a second, and no collapse. Rebuilds in flight were bounded afterwards |
+| 4 | 11 million events/s until tasks of 512 MiB were split, and then 2 to 3 million | Three cores allow 96 ranges. A cold child loaded 600 keys a second, and the fill touches all its 156,000 keys in turn | `--partitions 64`, which is what two cores give |
+| 5 | 12.5 million events/s for two minutes. Then five tasks fell up to 110 s behind, at 5 billion events | **312,000 keys barely fit in the cache of 209 MiB.** Those five evicted keys, and never got them back: each loaded about 1,100 a second. Why their keys did not return is not known | 12 million trucks, and [smaller batches of reads](overlapped-reads.md#a-tail-of-slow-reads) |
+
+The sixth ran `3d4f37a9` with those batches, and with the longer slices and deferrals that were then dropped. It used `-XX:+UseParallelGC -XX:ParallelGCThreads=3`, and each of eight load processes ran:
+
+    gtflow bench --config client.properties --preset cluster --trucks 12000000 --customers 120000 --partitions 64 --fill-rate 11000000 --retention 300 --retire-ms 10000 --warmup 30 --duration 340 --processes 8 --process-index INDEX --start-time TIME
+
+All 13.1 billion events were exact. The fill held its rate for 18 minutes, and its end delayed output by up to 13 s. `gtflow bench time-table` gave this for 110 s at 3 million events/s:
+
+| % of a core | Mean server | 90% | Highest |
+|---|---|---|---|
+| Main loop | 32 | 40 | 42 |
+| Tasks | 16 | 19 | 24 |
+| Page reads and merges' reads | 10 | 21 | 26 |
+| Journals and extents | 13 | 16 | 17 |
+| Collector; compilers; merges | 4; 3; 3 | 6; 5; 4 | 7; 6; 6 |
+| The process | 81 | 106 | 117 |
+| Withheld by the host | 10 | 18 | 173 |
+
+That is 17 µs an event, against a limit of 0.7: a server has only 47,000 events/s, but handles 1,000 shards and 850 reads of others a second, in 4,300 socket calls and 230 syncs. A commit took 133 ms, and one in a hundred over 256 ms.
+**The tasks mostly waited:** for remote pages 69% of the time, since each time slice ends with its slowest read. The p99 of `billing` in intervals of 5 s was 1.1 to 2.8 s, with a median of 1.7 s.
+The last servers were those that hold data shards, which serve three times the median's reads, and one whose host withheld 1.7 cores.
+
+| Event | Result |
+|---|---|
+| A server and its disk are lost | **40 s.** The successor shared a heap with another task, waited for pages 80% of the time, and loaded 600 keys a second. It fell behind for 55 s, until the returning server took the other task |
+| That server returns empty | The task that moved to it was up to 11 s behind. All output was current 95 s later. The repair had not ended after 5 minutes, when the run did |
+| All 12 million trucks retire | Over 2 minutes, since a timer's keys are read 64 at a time |
+| All restart | Not run, so that the check could end in time |
+
 ## What remains, in order
 
 1. CPU time for each event: 2.2 µs on one machine, and 4 µs at a billion events on three. A key's entries are three objects and a block, whose cache misses take 10% and whose cards most of the collector's time. One buffer for each column would avoid both.
@@ -142,8 +202,3 @@ The question: do the routine and the billion case hold on real disks and sockets
 4. Other gateways wait behind a reconnected one's backlog (p99 14.5 s).
 5. The benchmark's eviction does not keep the page cache within the limit during a repair or restart. Run the routine case for ten minutes on an idle machine, and then the `cluster` preset.
 6. Deferral in jobs with event time, in callbacks, and for later fused stages.
-
-## 64 servers
-
-The question: does one job with 20 billion remembered events hold 3 million events/s on 64 servers of two cores and 1 GiB, with automatic partitions, relayed control traffic and stripes, and how long do a lost server, an added one and a restart of all stall it?
-One machine cannot hold 64 such heaps and 1 TB of disk. Beside it, the three-machine cases run again with a profiler, to explain their stalls.

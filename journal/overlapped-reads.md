@@ -32,4 +32,22 @@ lasts eight such waits, up to 150 ms. Each channel type behind a keyed stage has
 The injected disk has unlimited parallelism. Bursts of 64 events of missing keys reached only 400,000 to 1,000,000 events/s there, since 8,192 deferred records were 128 keys. The limit was doubled, which was not timed.
 A read costs about 45 µs of CPU time, half of it in wake-ups. Reader threads now take 0.5 ms of reads each, which lowered their share from 12.7 to 11.3%, within the noise.
 
+## A tail of slow reads
+
+On [64 servers](large-target.md#64-servers), a cold task loaded only 600 keys a second, although 256 pages may be in flight. Some server is always paused by its collector, and a batch of 32 pages completes with its slowest one.
+
+A copy of `slow-reads.c` delayed 8% of the page reads by 20 to 140 ms, and the others by 3 ms. One task with 150,000 trucks and 47,000 events/s was restarted, with `--fault cold_restart`, and so had a backlog of 15 s.
+
+| One run each, on five shared cores | Seconds until it was current |
+|---|---|
+| Batches of 32 pages | 21 |
+| Slices of up to 600 ms instead of 150 | 19 |
+| Those, and deferred records for 100 ms of job code instead of 20 | 17 |
+| Both, and batches of four pages | 11 |
+| **Only batches of four pages** | 10 |
+
+The first guess, that the drain at the end of a slice was the limit, was therefore wrong. The real cluster gained less: with all three changes, a successor loaded 600 to 1,150 keys a second under another traffic, while a member was down.
+
+## Checks
+
 The simulation detects a record that overtakes its key, and a checkpoint that omits deferred records, both at seed 0.
