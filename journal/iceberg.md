@@ -41,6 +41,18 @@ The differences are near the noise, and the last row is a single pair. Prefetchi
 In the slowest of these runs, the sending thread took 4.6 s, the network thread 3.8 s, and the three readers 15.3 s together. No thread therefore limits a replay
 below 8 million records a second, and 3 million need about 2.5 cores beside the cluster's. That rate was not measured.
 
+**The target of 3 million is missed.** A later table of 35.4 million lines took 19 to 27 s, with 38 to 55 s of CPU time in the connector and 12 to 17 s in the node, on three cores at a load of up to 60.
+That needs about 4.3 cores for the target. In one profile, reading took 35% of the connector, collections 33%, most of it page faults and copies, and sending in the order of positions 23%.
+
+Reusing the slabs of sent windows, and reading a file's row groups in parallel, took 18 and 23 s with 35 and 47 s of CPU time, which is no clear gain. It was not kept.
+With `-Xmn256m`, that version stopped after its first window until it was ended a minute later, while the job was idle. The cause is unknown, and the kept version was not tried with that option.
+
+## Binary sources
+
+Only the job can encode its own format, so a replay passes each record in the job's encoding, marked by a reserved timestamp (`DecodedInput`). The Kafka port and `kafka-source` never pass that timestamp.
+The table lacks the input partitions. Spreading keys over them would make records late in a partition that was added later, so all go to partition 0, and one task decodes them.
+They derive no marks, since the archive has not kept the order among devices.
+
 ## Failures and wrong guesses
 
 - A sink's endpoint had no key, so the first tables were unsorted, and no test noticed. A query for one truck did. The test now asserts the sort order.
@@ -60,4 +72,4 @@ below 8 million records a second, and 3 million need about 2.5 cores beside the 
 3. Delete the files that a crash leaves, and apply row-level deletions in a replay.
 4. Tell clients a source's event-time producers, so that `--producers` and the second read after a crash are unnecessary.
 5. Merge small files also while commits follow each other without a pause, and those of earlier schema versions.
-6. Replay into sources of keyed bytes or input partitions, which has not been tried.
+6. Time a replay into a binary source, and run one into a keyed binary source on a real cluster; only the testkit has.

@@ -37,9 +37,29 @@ Every node accepts every partition; the announced leader is only the node of the
 
 After the first two rows, copies of each record were removed from the port and the relay. After the fourth, which ran before the third and fifth, the relay's usual request lost its test of each record. Neither change was timed by itself.
 
+## The cold start and the cost
+
+All runs are on a shared Intel Xeon whose load was 30 to 60. The target remains **not shown**: no run held 1.5 million events/s.
+
+| Run | Result |
+|---|---|
+| 100 producers on 10 cores, 5.6 of them idle before | 43 s behind after 75 s, and then ended. In the first 20 s the servers took 3 cores, 2 of them for the compilers. Afterwards they took 1 core for 0.9 million events/s, while the clients' process stood in collections for 35% of the time |
+| The same with a young generation of 3 GiB for the clients; 3.5 cores idle | Exact, 207 million events. 1.06 million/s on 0.88 cores, with the clients on 5.2 and 2 minutes behind. Collections took 42%, so that size was not kept |
+| 20 producers, 300,000 events/s, 3 cores | Held, on 0.74 cores including the compilers |
+
+So the backlog starts with compilation, and stays because of the clients. Each keeps objects for every record in its 32 MiB, so a backlog makes their one shared heap slow. The servers' threads were mostly idle.
+Full batches are the cheapest, so 0.83 µs for each event is a lower bound for a run that keeps up.
+
+| Change | Own gain |
+|---|---|
+| A checkpoint at once when a connection has five requests with full batches (commit "Checkpoint at once for a Kafka client whose window is full") | **A wrong guess.** Three producers caught up at 227,000 instead of 220,000 events/s, and one sent 280,000 instead of 245,000, within the noise. Five full requests already reach the size that causes a checkpoint. Removed |
+| A linger of 30 ms for each connection instead of 10 ms for all, which a full window ends | One pair of `perf` profiles of the last row, relative to the job's own tasks: the relay tasks fell from 0.61 to 0.45, the main loops from 0.95 to 0.81, and the port stayed at 0.57. The p99 of acknowledgments fell from 429 to 245 ms |
+
+No function takes over a tenth of the relay task or an eighth of the port.
+
 ## What remains
 
-1. Measure the target with `--gateways 10 --producers 10 --warmup 150` on 16 cores, and find out whether clients or servers cause the cold start's backlog.
+1. Measure the target on idle cores, with the clients in several processes (`--processes`), or with a small `buffer.memory`.
 2. Measure binary sources, whose key rule still decodes the whole record, and TLS.
 3. Leader epochs, as above. The random simulation chooses leaders itself, and does not use the port's metadata.
 4. One thread serves a node's port, and offsets are always -1.

@@ -55,9 +55,25 @@ A job that nobody queries made 0.99, 1.17 and 1.19 million events for each CPU s
 
 The random simulation detects five mutations within 18 seeds. It missed an answer from the uncommitted version in two sets of 30 seeds, so `QueryRollbackTest` checks that one.
 
+## Profiles
+
+Three servers and the load shared 3 cores of a busy Intel Xeon. **The JDK's client had limited the HTTP runs.** These use one `wrk -t1 -c64` for each server, with uniform keys, after 30 s of warm-up, and no input for the job.
+The loop is closed, so it understates a tail.
+
+| Version | Single keys/s | p99 | Servers' CPU time for each |
+|---|---|---|---|
+| Before | 45,700; 41,800 while profiled | 9.4; 10.2 ms | 51; 57 µs |
+| Routes are split once, and a JSON writer is reused | 61,300; 60,000 | 6.9; 6.5 ms | 36; 36 µs |
+
+Each version had one cluster, so the runs did not alternate. Splitting had taken 16% of the HTTP thread, and creating writers 14%.
+
+With the Java client, 50,000 keys/s beside 300,000 events/s had a p50 of 2.7 ms and a p99 of 19 ms on those cores, so the target is still **missed**. The peak load was not measured again.
+At that input, `perf` shows 5 to 6 ms for each checkpoint of a task, four times a second, so over 2% of queries wait for one. A node's collections take 3 to 9 ms every 2 s, and the client's 6 to 10 ms.
+A query during a checkpoint needs a read that changes neither the key table nor the selected key, while `SectionWriter` iterates them.
+
 ## What remains, in order
 
-1. Profile single keys over HTTP, which slow the job, and the tail of the Java client after a full warm-up. Then time state on disk, the command, and a kill under load.
+1. Answer between the keys of a section and of a flush. Then time HTTP at the peak load, state on disk, the command, and a kill under load.
 2. Earlier versions of ordered maps and large collections, from their lists of changes, and a cursor for those above 1 MiB.
 3. A task answers nothing while it writes a section or a flush, or runs one slow record.
 4. From 64 nodes on, a busy log confirms ownership by its next entry, up to a tick later. That was not measured; it needs a lease for which successors wait.

@@ -42,7 +42,7 @@ and the hot key. It also named the paused toll service of run 4. The model knew 
 
 | Finding | Fix |
 |---|---|
-| `iceberg-source` into the Protobuf source was refused with advice to upgrade with `--default`. The recipe did not say that the second job needs a JSON source | The error and the manual name that remedy |
+| `iceberg-source` into the Protobuf source was refused with advice to upgrade with `--default`. The recipe did not say that the second job needs a JSON source | A replay now passes decoded records to a binary source |
 | The last day's invoices were missing after marks at midnight. The interval join holds them for 10 more minutes, which the manual said abstractly | An example in the manual |
 | The bootstrap servers were only in `status --json` | A column in `status` |
 | After a repartitioning, the page said of a failover of 10 tasks that no task had moved | The sentence is removed |
@@ -52,8 +52,5 @@ A wrong guess: the disks of run 1 did not open with `df2dabdd`, whose relay repo
 
 ## Remaining, in order
 
-1. Replay decoded records into a binary source of events, with marks, so that the same job can recompute. Now it needs a second source definition, and a field that serves as the producer.
-2. `status` names the slowest partition and its mark, but not the mark that the next window needs.
-3. Messages call the task that takes Kafka input `(http-relay)`.
-4. Repartitioning the invoicing job from 3 to 5 under load took 14 s, shortly after a node's pause. Whether output paused was not measured.
-5. Not tried: TLS, S3, DuckDB, Avro, an added Kafka partition, `readSinkEvents`, and reader groups in Java or over HTTP.
+1. Repartitioning the invoicing job from 3 to 5 under load took 14 s, shortly after a node's pause. Whether output paused was not measured.
+2. Not tried: TLS, S3, DuckDB, Avro, an added Kafka partition, `readSinkEvents`, and reader groups in Java or over HTTP.
