@@ -45,7 +45,6 @@ below 8 million records a second, and 3 million need about 2.5 cores beside the 
 That needs about 4.3 cores for the target. In one profile, reading took 35% of the connector, collections 33%, most of it page faults and copies, and sending in the order of positions 23%.
 
 Reusing the slabs of sent windows, and reading a file's row groups in parallel, took 18 and 23 s with 35 and 47 s of CPU time, which is no clear gain. It was not kept.
-With `-Xmn256m`, that version stopped after its first window until it was ended a minute later, while the job was idle. The cause is unknown, and the kept version was not tried with that option.
 
 ## Binary sources
 

@@ -39,4 +39,3 @@ Seeds are for `simulation/simulate SEED` on commit c40b76b4, where 698 of 700 se
 | Finding | Evidence |
 |---|---|
 | No run of 100 Kafka producers has held the peak load | [Their process limited each](kafka-port.md#the-cold-start-and-the-cost) |
-| A variant of `iceberg-source` stalled with `-Xmn256m`, and the next benchmark on that node did not end within 45 s | [One run](iceberg.md#measurements); cause unknown |
