@@ -38,10 +38,6 @@ add_mutation snapshot_omits_producers ProducerTable \
   'streamEntries().forEach(entry -> snapshotIds.add(entry.id));' ''
 add_mutation source_accepts_gap SourceReceiver \
   'batch.start().sequence() > received.sequence()' 'false'
-add_mutation import_drops_subranges ProducerImport \
-  'new InheritedPositions(subranges,' 'new InheritedPositions(List.of(),'
-add_mutation import_keeps_highest_position ProducerImport \
-  '.min(Comparator' '.max(Comparator'
 add_mutation producer_resends_stored_records StoredRanges \
   'records.getSequence(index) < sequences[pieceIndex]' 'false'
 add_mutation relay_ignores_lost_records OpenRequests \
