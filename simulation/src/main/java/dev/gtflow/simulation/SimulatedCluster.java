@@ -23,6 +23,7 @@ import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -220,6 +221,7 @@ final class SimulatedCluster {
     return servers;
   }
 
+  /** A paused server may still take itself for the leader, so the latest term decides. */
   Optional<SimulatedNode> findController() {
     return getServers().stream()
         .filter(
@@ -230,7 +232,9 @@ final class SimulatedCluster {
                         .getControl()
                         .findLeaderId()
                         .equals(Optional.of(server.getId())))
-        .findFirst();
+        .max(
+            Comparator.comparingLong(
+                server -> server.getNode().getControl().findRaftStatus().orElseThrow().term()));
   }
 
   /** Returns whether every server votes and sees every log at the full tolerance. */
