@@ -23,6 +23,7 @@ import dev.gtflow.simulation.jobs.EventTimeJob.Line;
 import dev.gtflow.simulation.jobs.KeyDistribution;
 import dev.gtflow.simulator.Simulator;
 import dev.gtflow.testkit.JobTester;
+import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -120,6 +121,52 @@ class EventTimeJobTest {
         job, input, sender, flush, sink -> deployment.readSink(sink, EventTimeJob.ITEMS));
     assertThat(deployment.readSink("stated-late", Codecs.ofRecord(Line.class)))
         .containsExactlyInAnyOrderElementsOf(input.getLateLines("stated"));
+  }
+
+  /** A split gives the whole count to one child, and each child subtracts what it releases. */
+  @Test
+  @KnownIssue(
+      title = "status can show a negative count of waiting records",
+      failurePattern = "-\\d+ waiting records")
+  void reportsNoNegativeCountWhileAChildOfASplitIsSilent() {
+    Simulator simulator = new Simulator(1);
+    Job job =
+        (pipeline, parameters) ->
+            pipeline
+                .readEvents(
+                    "in",
+                    RecordFormat.ofJson(Line.class),
+                    "gateway",
+                    Completeness.of(Line::time, List.of("g0")))
+                .keyBy(Key.ofString("device"), Line::device)
+                .sortByTime("sort")
+                .writeTo("out", Guarantee.unordered().exactlyOnce());
+    DeployedJob deployment =
+        new DeployedJob(
+            simulator, job, new DeployOptions(Map.of(), Optional.of(1), Map.of(), false, Map.of()));
+    AsyncProducer producer = deployment.openProducer("in");
+    Consumer<Stream<String>> sender =
+        lines -> {
+          producer.append(lines.map(Bytes::encodeUtf8).toList());
+          simulator.await(producer.flush(), TIMEOUT);
+          deployment.flushChannels();
+        };
+    sender.accept(
+        LongStream.range(0, 100)
+            .mapToObj(index -> new Line("g0", "d" + index, Instant.EPOCH, index))
+            .map(EventTimeInput::formatLine));
+    simulator.await(deployment.startRepartition(Optional.of(3), Map.of()), TIMEOUT);
+    sender.accept(Stream.of(EventTimeInput.formatMark("g0", "infinity")));
+
+    for (SimulatedNode server : deployment.getCluster().getServers()) {
+      simulator.runFor(Duration.ofSeconds(10));
+      server.getProcess().pause();
+      for (int poll = 0; poll < 10; poll++) {
+        assertThat(deployment.getSummary().recordCounts()).allMatch(each -> each.count() > 0);
+        simulator.runFor(Duration.ofMillis(200));
+      }
+      server.getProcess().resume();
+    }
   }
 
   @Test

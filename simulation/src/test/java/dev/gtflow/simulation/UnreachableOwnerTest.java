@@ -241,7 +241,7 @@ class UnreachableOwnerTest {
         .sum();
   }
 
-  /** A job with a task on each of three servers, to all of which 20 client processes send. */
+  /** A job with a task on each of three servers, to all of which every client process sends. */
   private static final class ManyProducers {
     final Simulator simulator = new Simulator(1);
     final SimulatedNode server;
