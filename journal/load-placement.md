@@ -52,6 +52,8 @@ Further runs, with exact output, on four cores of a busy machine:
 
 ## What remains, in order
 
+[scaling-targets.md](scaling-targets.md) has the later measurements, which replace items 1 and 2.
+
 1. The measurements above. The hot set misses its p99 of 1 s. Its worst latency, 2.7 s, came 6 to 10 s after the rate rose, which suggests a split at the peak; that run did not record the changes.
 2. The first split of a process runs cold code, and can delay other keys by over 0.5 s.
 3. Nodes of one machine each count all of its cores.
