@@ -8,7 +8,10 @@ import java.util.Set;
 
 /** Separates the failovers that injected faults caused from those of healthy nodes. */
 final class FailoverCounter {
-  private final Set<FailoverSummary> failovers = new HashSet<>();
+  /** A summary also names its tasks' present owners, which change with later moves. */
+  private record FailoverKey(long timeMillis, String nodeId) {}
+
+  private final Set<FailoverKey> failovers = new HashSet<>();
   private final List<FailoverSummary> falseFailovers = new ArrayList<>();
   private final Set<String> faultyNodeIds = new HashSet<>();
 
@@ -20,7 +23,8 @@ final class FailoverCounter {
   /** Counts those of {@code recentFailovers} that no earlier call included. */
   synchronized void addFailovers(List<FailoverSummary> recentFailovers) {
     for (FailoverSummary failover : recentFailovers) {
-      if (failovers.add(failover) && !faultyNodeIds.remove(failover.node())) {
+      if (failovers.add(new FailoverKey(failover.timeMillis(), failover.node()))
+          && !faultyNodeIds.remove(failover.node())) {
         falseFailovers.add(failover);
       }
     }

@@ -23,4 +23,15 @@ class FailoverCounterTest {
     assertThat(counter.describeFailovers(1000))
         .isEqualTo("failovers of healthy nodes: 1 in the warm-up, 2 after it");
   }
+
+  @Test
+  void countsAFailoverOnceAlthoughItsListOfTasksChanges() {
+    FailoverCounter counter = new FailoverCounter();
+    counter.expectFailovers(List.of("node-1"));
+
+    counter.addFailovers(List.of(new FailoverSummary(2000, "node-1", "refused", 1, List.of())));
+    counter.addFailovers(List.of(new FailoverSummary(2000, "node-1", "refused", 2, List.of())));
+
+    assertThat(counter.describeFailovers(1000)).endsWith("0 in the warm-up, 0 after it");
+  }
 }
