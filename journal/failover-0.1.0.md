@@ -65,3 +65,10 @@ with its default heap and 60,000 keys. The nodes had default settings, apart fro
 Commit `6c076ef`, JDK 17, one run of each command. The three nodes, the load generator and the checker shared 6 cores (5 for `terminate`) and the
 disk of a busy AMD EPYC virtual machine. An unrelated build shared those cores during four of the pauses, including the longest.
 The peers had 12 cores of that machine, with their data in memory.
+
+## Against 0.2.0
+
+[Today's figures](../docs/reference/failover.md) are worse where a JVM is cold: tasks that return to a restarted server stall for a median of 1.1 to 1.3 s, against 0.7 to 0.8 s here, and 5 of 15 kills exceed 1 s, against 1 of 20.
+The machines differ, 3 of those 15 kills were a cluster's first, and neither case was profiled. The next step is a profile of the first two seconds of a task in a new JVM.
+
+Those runs also reported four "failovers of healthy nodes" for five faults. The benchmark had counted a failover again once its tasks had moved on; a run with the controller's log showed no such failover.
