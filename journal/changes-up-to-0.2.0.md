@@ -48,9 +48,15 @@ Where the source code says "release 0.1.0" of stored data, it means the first re
 - A busy node with four or more cores [moves its sockets and TLS to further threads](../docs/internals/architecture.md#threads), and tasks erasure-code their own entries.
 - A small Java producer sends every 500 ms instead of 250 if its server has over 2,560 clients. `withLinger` overrides that.
 - `gtflow node` sizes its young generation from its container's cores and memory. A saturated node with 16 cores takes about 1.6 times as many events; a quiet one may have up to 640 MiB more resident.
+- A client that cannot reach a server moves its tasks only once the wait outweighs the move, after at most 20 s.
+- Backups and restores copy up to 32 small logs at once.
+- An upgrade of a keyed `readSink` consumer is refused while its tasks are at different offsets of records without stored hashes.
+- `status` names the mark that each open window needs.
 
 ### Fixed
 
+- An operator factory that threw leaked its task's state store.
+- A missing TLS file was reported as invalid, `cluster stop` could return before its ports were free, and a local cluster did not start with a heap under 320 MiB.
 - On JDK 17, a reader that had decoded thousands of small blocks of mostly numeric text could return zero bytes in place of two equal characters. The stored records are intact; read them again.
 - Idle timers fired while a key's records waited behind a broken link, or inside a node that was paused for over 20 s.
 - A backup to S3 failed on `RequestTimeout`, after 13 s of `SlowDown`, in a bucket with Object Lock, and if a response had no length.

@@ -33,7 +33,7 @@ A node that answers probes can still show a **symptom**. Each report of one coun
 | It fails its [self-check](../docs/internals/storage.md#tolerance), or does not finish starting | 1.4 s | It passes the check |
 | It is the end of a broken link that has no HTTP clients, or else more broken links | 2 s on one link; 8 s with 64 nodes or more | The reports end |
 | Its tasks cannot commit | 4 s; 8 s with 64 nodes or more | The reports end |
-| A client cannot reach it, or loses its large packets to it | The same, and two reports. Also until the reporting clients together have waited as long as a move would stall all of the node's clients (1 s, plus a second for each 100 MiB of its runs), at most 30 s. None counts in the first 3 s after the node's return or an election | The reports end. A quarantine of 10 minutes follows. Both affect only that client's jobs |
+| A client cannot reach it, or loses its large packets to it | The same, and two reports. Also until the reporting clients together have waited as long as a move would stall all of the node's clients (1 s, plus a second for each 100 MiB of its runs), at most 20 s. None counts in the first 3 s after the node's return or an election | The reports end. A quarantine of 10 minutes follows. Both affect only that client's jobs |
 | It is **slow**: its pauses, commits or producers' lag exceed twice the median by 200 ms. A pause must also exceed the median commit by as much, since an overload delays the relays first | 1.4 s, plus the time to restore its state. Without pauses, also a second for each 100 MiB of its runs, up to 15 s | Its pauses do not recur, and it passes a bandwidth test at 1.5 times the mean input rate. Tests back off from 5 s to a minute |
 | It is **saturated**: its CPU is 75% busy and its tasks are late, while the median has 15% less | 15 s. Its **capacity** falls to its load per busy core, relative to the median | It is measured again once a quarter less busy than the median for 15 s, while that is 20% busy |
 
