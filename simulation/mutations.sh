@@ -202,7 +202,7 @@ use_cluster_seeds --jobs EVENT_TIME
 add_mutation mark_overtakes_calls AsyncCalls \
   'callCountsByTime.isEmpty() ?' 'true ?'
 add_mutation mark_ignores_slow_senders SenderMarks \
-  'return millis;' 'return Arrays.stream(marks).max().orElseThrow();'
+  'return millis;' 'for (Sender sender : routedSenders) millis = Math.max(millis, sender.markMillis); return millis;'
 add_mutation mark_overtakes_timers MarkTracker \
   'hasDueTimer ? getTimerOutputMillis(vertex) :' ''
 add_mutation mark_overtakes_interval_join MarkVertex \
@@ -213,7 +213,7 @@ add_mutation checkpoint_omits_marks SenderMarks \
   'writer.writeEntry(channelName, mark.sender(), sender.markMillis);' ''
 use_cluster_seeds --jobs EVENT_TIME --faults POWER_LOSS_EVERYWHERE
 add_mutation restore_omits_broadcast_rows SectionReader \
-  'boolean isForeign = ' 'boolean isForeign = (ReservedKeys.isReplicated(key) && !key.equals(ReservedKeys.TASK_STATE)) || '
+  'boolean isForeign = ' 'boolean isForeign = (dev.gtflow.runtime.state.format.ReservedKeys.isReplicated(key) && !key.equals(dev.gtflow.runtime.state.format.ReservedKeys.TASK_STATE)) || '
 use_cluster_seeds --jobs EVENT_TIME --faults REPARTITION
 add_mutation import_omits_broadcast_rows RunImport \
   'ReservedKeys::isReplicated' 'ReservedKeys.TASK_STATE::equals'
