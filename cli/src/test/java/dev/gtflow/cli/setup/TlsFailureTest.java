@@ -93,14 +93,41 @@ class TlsFailureTest {
   }
 
   @Test
+  void namesAnUntrustedCertificate() throws IOException {
+    Path otherCertificate = directory.resolve("other.pem");
+    Path otherKey = directory.resolve("other-key.pem");
+    ClusterCertificate.generate(otherCertificate, otherKey, List.of(LOOPBACK.getHostAddress()));
+    Peer address = findFreeAddress();
+    NetworkSettings nodeSettings =
+        NetworkSettings.forNode(
+            address,
+            address,
+            Map.of(Permission.NODE, "node-token", Permission.READ, "token"),
+            new TlsSettings(otherCertificate, otherCertificate, otherKey));
+    try (SystemEnvironment node = SystemEnvironment.createForNode(nodeSettings, directory);
+        SystemEnvironment client = createClient()) {
+      CompletableFuture.runAsync(() -> new Messenger(node), node.getMainLoop()).join();
+      CompletableFuture<String> disconnectDetail = new CompletableFuture<>();
+      client
+          .getMainLoop()
+          .execute(
+              () -> {
+                Messenger messenger = new Messenger(client);
+                messenger.addDisconnectListener(
+                    (peer, cause, detail) -> disconnectDetail.complete(detail));
+                messenger.send(address, new Ping());
+              });
+
+      assertThat(disconnectDetail.join()).contains("certificate is not trusted", "tls.authority");
+    }
+  }
+
+  @Test
   void reportsACorruptRecordAsATransientFailure() throws IOException {
     ExecutorService forwarders = Executors.newCachedThreadPool();
     ServerSocket proxy = new ServerSocket(0, 1, LOOPBACK);
     Peer proxyAddress = getAddress(proxy);
-    Peer bindAddress;
-    try (ServerSocket probe = new ServerSocket(0, 1, LOOPBACK)) {
-      bindAddress = getAddress(probe);
-    }
+    Peer bindAddress = findFreeAddress();
     NetworkSettings nodeSettings =
         NetworkSettings.forNode(
             proxyAddress,
@@ -151,6 +178,12 @@ class TlsFailureTest {
   private SystemEnvironment createClient() throws IOException {
     return SystemEnvironment.createForClient(
         NetworkSettings.forClient("token", TlsSettings.forClient(certificate)), cause -> {});
+  }
+
+  private static Peer findFreeAddress() throws IOException {
+    try (ServerSocket probe = new ServerSocket(0, 1, LOOPBACK)) {
+      return getAddress(probe);
+    }
   }
 
   private static Peer getAddress(ServerSocket socket) {

@@ -10,8 +10,10 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.net.ConnectException;
+import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -152,7 +154,18 @@ final class Connection {
         failure instanceof MalformedDataException || failure.getCause() instanceof SSLException
             ? classifyInvalidInput()
             : classifyFailure(failure),
-        String.valueOf(failure.getMessage()));
+        describeFailure(failure));
+  }
+
+  /** BoringSSL's own message for an untrusted certificate is "General OpenSslEngine problem". */
+  private static String describeFailure(Throwable failure) {
+    boolean isUntrusted =
+        Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+            .anyMatch(CertificateException.class::isInstance);
+    return isUntrusted
+        ? "the peer's TLS certificate is not trusted; check that tls.authority, or a node's"
+            + " tls.certificate, names the cluster's current cluster.crt"
+        : String.valueOf(failure.getMessage());
   }
 
   static DisconnectCause classifyFailure(Throwable failure) {
