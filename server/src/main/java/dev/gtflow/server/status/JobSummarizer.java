@@ -154,7 +154,7 @@ final class JobSummarizer {
   private static String describeSystemGroup(TaskGroup group) {
     return switch (group.kind()) {
       case CHAIN -> "(retired)";
-      case RELAY -> "(HTTP and Kafka input)";
+      case RELAY -> "(http-relay)";
       case ARTIFACT -> "(jar)";
       case SEALED_LOGS -> "(sealed logs)";
     };
