@@ -194,11 +194,36 @@ The last servers were those that hold data shards, which serve three times the m
 | All 12 million trucks retire | Over 2 minutes, since a timer's keys are read 64 at a time |
 | All restart | Not run, so that the check could end in time |
 
+## The last measurements
+
+**Routine**, at `ef936871` on the idle machine: one exact run of ten minutes, with 482,000 events per CPU-second. `bench/thread-cpu` gave this for one minute of it.
+
+| ns for each event | Measured | Limit |
+|---|---|---|
+| Tasks | 1,020 | 430 |
+| Main loops | 315 | |
+| Page reads and merges' reads | 240 | 35 to 230 |
+| Collector | 195 | |
+| Journals and extents | 190 | 75 |
+| Merges | 50 | 20 |
+| JIT compilers | 10 | |
+| All | 2,030 | About 700 |
+
+The servers used a quarter of their cores, and the p99 of `billing` lay between 0.36 and 0.50 s in every interval of 5 s, so there is no tail. An event allocates 650 bytes, of which the job's records take about 300.
+
+**A billion events on three machines**, at `8d2e6e96`: one run, exact through an upgrade, a restart of all, and a lost and an added server. The balancer moved no large task between the first splits and the added server, but the light ledger tasks about 20 times.
+The servers held the fill's 1.7 million events/s, apart from the splits and its last minute, and then only **1.28 million**. They used 5.9 cores, or 4.6 µs an event. Tunnels and kernel took another 2.5, and the hosts withheld 0.6, so two of the machines had under one idle core, which the collector's pauses leave unused.
+The output was therefore 80 s behind before the first fault, and the run gives no stalls. The restart added 70 s to that, and the lost and added server 45 s. Full tolerance returned after 170 s.
+
+**Reconnected gateways.** A producer counted as a backlog from 256 KiB of demand on, which a current gateway of 7 MB/s exceeds at each tick. So it took turns with those that were minutes behind. A backlog now also needs a quarter of the largest recent demand.
+Its own gain is **not shown**: with one server and an outage of 40 s, the others' p99 was 0.81 and 0.47 s without the change, and 0.49 s twice with it.
+
 ## What remains, in order
 
-1. CPU time for each event: 2.2 µs on one machine, and 4 µs at a billion events on three. A key's entries are three objects and a block, whose cache misses take 10% and whose cards most of the collector's time. One buffer for each column would avoid both.
-2. Moves of large tasks: the balancer weighs no cost of a cold cache, and moved tasks of 1 GB back and forth. Profile the stall after a server is added. A successor could load the heads of the busy keys first.
-3. One silent client should not empty a server that its other clients reach. [Done](bug-client-empties-a-node.md#one-of-many-clients).
-4. Other gateways wait behind a reconnected one's backlog (p99 14.5 s).
-5. The benchmark's eviction does not keep the page cache within the limit during a repair or restart. Run the routine case for ten minutes on an idle machine, and then the `cluster` preset.
-6. Deferral in jobs with event time, in callbacks, and for later fused stages.
+1. Cold tasks on many servers load 600 to 1,150 keys a second. Measure where a remote page read spends its time: it shares its connection with shards and read-ahead, a rebuild passes the relays, and the first 29 members of a group serve all reads.
+   Then let a successor load the busy keys before it takes over, and run 20 billion events.
+2. CPU time for each event: 2.1 µs on one machine, and 4.6 µs at a billion events on three. A key's entries are three objects and a block, whose cache misses take 10% and whose cards most of the collector's time. One buffer for each column would avoid both, and fit more keys.
+3. A task whose keys barely fit may evict them once, and then keep missing them. Reproduce that with slow flushes.
+4. The JIT compilers take half of a new server's CPU time for 30 s.
+5. Deferral in jobs with event time, in callbacks, and for later fused stages. A mass of due timers loads 64 keys at a time, also those that a shrinking table has just evicted.
+6. A node queues up to 16 MiB for each peer, which no budget bounds in sum.
