@@ -214,17 +214,68 @@ The run with faults had that tick and `InlineSmallCode=1000`. In its seconds 50 
 - **The controller probed nodes again whose verdicts were in flight,** and its wait for those second verdicts delayed the takeovers' commits. That is fixed, and has not run on these machines.
 - **Rebalancing made about 45 single moves** after the failure and the return. They caused every latency above 2 s between the failovers.
 
-## What stands in the way
-
-The limit is a p99 of about 0.4 s. Machines are 80% idle.
-
-1. **CPU time** is 11%, of which the main loop has 7. Its profile is flat, and half of it is packets. Even one tick of 250 ms, which misses the p99, saved only a tenth. So 7% needs fewer packets for each tick: a node answers 40 reads and 20 batches a second directly.
-2. **A new controller needs 0.9 s for its first verdict** after a kill, while 86 live or dead nodes are silent to it, and a dial to it takes over 1 s. Its one core runs the election, the handshakes and the probes in cold code. No profile confirms that.
-3. **The slowest restore decides a failover.** It ends 0.6 to 1.3 s after nine tenths of them, and output needs about 1.2 s more.
-4. Producers and readers are still direct. With four load machines they are half of a node's packets; with hundreds they would be nearly all.
-
 ## Compilation on one core
 
 A local cluster of 64 servers showed that much of a main loop's time is profiled C1 code: with the thresholds of `one-core.options`, code that runs for each packet reaches the optimizing compiler after about 8 minutes, and code that runs for each tick never.
 Lower thresholds took a third off such a node. The questions for 400 machines: which thresholds are cheapest there, with each node running one of seven sets; what do they cost in a cold start and a failover;
 does a longer wait for late shards save syncs; do kept-alive idle connections shorten an election; and what does a new controller compute in its first second?
+
+Three runs of 2057c235 shared one set of machines, and were exact. In the first, each set of options ran on 57 nodes, whose means these are, in percent of a core:
+
+| Options | The process, seconds 0 to 20 | Seconds 180 to 240: the process | Main loop | Task | Compilers |
+|---|---|---|---|---|---|
+| Default: C2 after 50,000 calls | 27 | 11.4 | 7.0 | 1.5 | 1.4 |
+| After 1,000 calls, `InlineSmallCode=1000` | 40 | 8.5 | 4.4 | 0.9 | 1.9 |
+| Also `FreqInlineSize=100` | 36 | 9.3 | 5.3 | 1.1 | 1.6 |
+| The same after 500 calls | 36 | 9.3 | 5.4 | 0.9 | 1.5 |
+| The same as the third, with a young generation of 24 MiB | 33 | 9.2 | 5.1 | 1.0 | 1.5 |
+| After 1,000 calls, with very little inlining | 29 | 8.6 | 5.1 | 1.0 | 1.1 |
+
+Very little inlining cost a busy one-core server 7 and 18% more for each event, in two local pairs. The seventh set was meant to lower the compilers' priority, and did nothing: `CompilerThreadPriority` needs `ThreadPriorityPolicy=1`.
+It equalled the third within 0.3, which shows the noise.
+
+**A new controller gets a third of its process's CPU time.** In a profile of its first 2 s, the compilers had 60% of the samples and the main loop 37%, with no hot spot. Linking classes and lambdas, my guess, was 5%.
+So the third run had the second set on all nodes, with the compilers at nice 8.
+
+| | Mixed options, with a profiler | **Default** | Early compilation at a low priority | Target |
+|---|---|---|---|---|
+| Seconds before the first fault | 300 | 300 | 720 | |
+| Longest latency of the cold start; current after, s | 5.6; 10 | 7.9; 12 | 4.3; 8 | 15 |
+| `billing` p99, ms | 556 | 595 | 539 | 600 |
+| Mean node, % of its core: seconds 100 to 180; later | | 14.7; 12.0 | 10.7; 8.9 | 7 |
+| Later: main loop; task; journal; compilers | | 7.4; 1.7; 1.1; 1.4 | 5.9; 1.0; 0.8; 0.8 | |
+| Later: the machine idle; stolen; waiting for the disk | | 77; 1.6; 0.9 | 81; 1.5; 0.8 | |
+| Nodes emptied as slow before the faults | 0 | 7 | 9 | 0 |
+| Longest latency, s: one killed | 1.1 | 1.1 | 1.7 | 2 |
+| 45% silent | 11.2 | 9.5 | 10.5 | 8 |
+| After it, s: new controller; assigned | 2.9; 4.2 | 2.6; 3.6 | 2.7; 3.8 | |
+| Restored: half, 90%, last | 7.1, 7.9, 9.6 | 6.0, 6.8, 7.6 | 6.2, 7.0, 8.8 | |
+| Their return | 3.4 | 3.5 | 4.6 | 3 |
+| 10% killed, with the controller | 6.2 | 5.8 | 4.6 | 4 |
+| After it, s: new controller; assigned | 0.5; 2.2 | 0.4; 2.1 | 0.4; 1.1 | |
+| Restored: half, 90%, last | 3.7, 4.5, 4.9 | 3.5, 4.2, 5.0 | 2.1, 2.5, 3.2 | |
+
+"Later" is seconds 180 to 240 for the default, and 660 to 720 for the other.
+
+**The default stayed.** The other options save 3% of a core and a second of the controller's work, but meet no further target. Two of the stalls were longer, a saturated one-core server's cold start took 8.2 s
+instead of 4.3 in the one undisturbed local pair, and a JVM without root warns about the priority. These are single runs, and an earlier set of machines gave the default 8.3 s, so a second's difference is within the noise.
+
+- **TCP keepalives on idle connections** were in all three runs. After a kill, the election took 0.4 to 0.5 s, against 0.8 and 0.3 s in earlier runs, so their gain is not shown.
+- **The two earlier fixes held.** No second verdicts and no rebalancing followed a failure. The return still cost 3.4 s without any move, so blaming the moves had been wrong.
+- **The longer wait for late shards** was not run.
+- **Each first block of an output log is a metadata commit.** From second 235 on, three a second cost every main loop about 1% of a core.
+
+## What stands in the way
+
+The limit is a p99 of about 0.4 s. Machines are 80% idle.
+
+1. **CPU time.** With fully compiled code, a node still takes 8.9%, of which the main loop has 5.9. Its profile is flat, and half of it is about 200 socket calls a second. A tick of 250 ms misses the p99 and saves only a tenth.
+   So 7% needs fewer packets for each tick: a node answers 40 reads and 20 batches a second directly, and syncs four times for each tick instead of once.
+2. **A mass failure saturates the survivors' cores, mostly with cold code.** Of the 9.5 s, the timeout and the election take 2.6, the verdicts 1.0, and the median takeover 2.4, which is three exchanges with a whole stripe. The slowest one
+   takes 1.6 more, and the pipeline before and after it 1.9.
+3. **Members are blamed for their relay.** In two of three runs, five to nine nodes of one cell were emptied within 2 s, each for commits of about 0.5 s. A relay that is slow but meets its receipts' timeout would explain that; it was not confirmed.
+   `SlowNodeTracker` compares a task with its group, and should compare it with its cell.
+4. **The return of paused servers** stalls some keys for over 3 s. They become relays again and compile their first paths of catching up, but no measurement separates the causes.
+5. Producers and readers are still direct. With four load machines they are half of a node's packets; with hundreds they would be nearly all.
+
+**1,000 machines were not run,** nor 15 million events/s, nor `max.fault.tolerance=499`: all three were to follow once 400 servers meet their targets. [The simulation](../docs/reference/scale.md#1000-servers) of 1,000 resumes within 12 s after each fault.
