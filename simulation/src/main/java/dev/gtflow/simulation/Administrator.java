@@ -91,8 +91,23 @@ final class Administrator {
                   return cluster
                       .startBackupClient(location.repository())
                       .restoreJob(
-                          Optional.of(location.id()), each.getJobName(), /* isStopped= */ false);
+                          Optional.of(location.id()), each.getJobName(), /* isStopped= */ false)
+                      .thenCompose(restored -> waitUntilRepartitioned(each.getJobName()));
                 }));
+  }
+
+  /**
+   * A backup may be cut between the steps of a repartitioning. The restored job then continues
+   * that, and rightly refuses other changes meanwhile.
+   */
+  private CompletableFuture<Void> waitUntilRepartitioned(String jobName) {
+    return cluster.waitUntil(
+        () ->
+            cluster
+                .findController()
+                .flatMap(node -> node.getView().findJob(jobName))
+                .filter(restored -> !PolicyInvariants.isRepartitioning(restored))
+                .isPresent());
   }
 
   void flushJob(Duration timeout, Runnable onFlushed) {

@@ -23,14 +23,17 @@ final class PolicyInvariants {
     requestedRanges.addAll(ranges);
   }
 
+  static boolean isRepartitioning(JobInfo job) {
+    return JobDefinitions.decodeDefinition(job)
+        .reconfiguration()
+        .filter(change -> !change.plan().chains().isEmpty())
+        .isPresent();
+  }
+
   /** Checks the tasks that are new since the last call, if the job is otherwise the same. */
   void checkJob(JobInfo job) {
     JobDefinition definition = JobDefinitions.decodeDefinition(job);
-    boolean isRepartitioning =
-        definition
-            .reconfiguration()
-            .filter(change -> !change.plan().chains().isEmpty())
-            .isPresent();
+    boolean isRepartitioning = isRepartitioning(job);
     Optional<JobInfo> comparable =
         previous.filter(
             old -> old.id() == job.id() && old.version() == job.version() && !isRepartitioning);

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -253,12 +254,16 @@ final class SimulatedCluster {
 
   /** Completes when every server runs and is registered with the controller. */
   CompletableFuture<Void> waitUntilServersConnected() {
-    if (servers.stream().allMatch(SimulatedNode::isConnected)) {
+    return waitUntil(() -> servers.stream().allMatch(SimulatedNode::isConnected));
+  }
+
+  CompletableFuture<Void> waitUntil(BooleanSupplier condition) {
+    if (condition.getAsBoolean()) {
       return CompletableFuture.completedFuture(null);
     }
     CompletableFuture<Void> delay = new CompletableFuture<>();
     simulator.schedule(POLL_INTERVAL.toNanos(), () -> delay.complete(null));
-    return delay.thenCompose(elapsed -> waitUntilServersConnected());
+    return delay.thenCompose(elapsed -> waitUntil(condition));
   }
 
   SimulatedProcess startClient(Permission permission) {
