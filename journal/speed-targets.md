@@ -3,6 +3,7 @@
 **One of the targets is met: a node's throughput.** The fleet job takes less CPU time than in `9acb93c8` in each run side by side, in both forms, but its efficiency is 5.1 times that of Kafka with Flink where 12 was the aim.
 
 **Method.** `bench/measure` on a 32-core AMD EPYC virtual machine with no other user, JDK 17, revision `92805139` (`792ecafc` for the unfused, output and latency rows). Every run was exact. Clusters that run at once slow each other, so their absolute times are high.
+The revisions were not alternated alone on the machine. When that was last done, `41eeaed5` gave 2.38 million events per CPU-second against 2.42 for `9acb93c8`, which is within the noise.
 
 ## Every target
 
@@ -81,7 +82,7 @@ The backlog then drains at about twice the input rate. Each figure is one run of
 
 ## What remains, in order
 
-1. Repeat the unfused cold start on JDK 25, with a collection log.
+1. Alternate with `9acb93c8` alone on a machine, also with 3 million trucks and a kill. Repeat the unfused cold start on JDK 25, with a collection log.
 2. Measure the unfused job on nine servers, and 10,000 gateways with [higher thresholds for I/O loops](io-loops.md).
 3. Fewer threads in a commit, for latency targets; fewer logged bytes, for unfused jobs.
 4. The lists in [record-path.md](record-path.md#what-remains-in-order) and [compiled-chains.md](compiled-chains.md#what-remains-in-order).
