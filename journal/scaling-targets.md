@@ -4,7 +4,7 @@
 
 ## Results
 
-The fleet job, one run each, all with exact output. Rows 1, 2 and 4 to 6 ran on commit 08b086a0, up to three at a time on separate cores of an idle 32-core AMD EPYC. Row 3 ran on four cores of a busy one.
+The fleet job, one run each; rows 1 to 6 had exact output. Rows 1, 2 and 4 to 6 ran on commit 08b086a0, up to three at a time on separate cores of an idle 32-core AMD EPYC. Row 3 ran on four cores of a busy one.
 
 | | Target | Result | What stands in the way |
 |---|---|---|---|
@@ -14,9 +14,26 @@ The fleet job, one run each, all with exact output. Rows 1, 2 and 4 to 6 ran on 
 | 4 | 3 to 6 to 3 servers: within 20% of even after 30 s; no latency over 2 s | **Evenness met:** 16% to 18% each after 24 s. **Latency missed:** 2.7 s at the splits; 0.4 s during the removal | Each new JVM takes 250,000 events/s on uncompiled code. The six servers and the load shared 10 cores; with two cores for each server, an earlier commit had 1.4 s. After the removal the shares were 27%, 40% and 32% |
 | 5 | A third of the cores: 90% of the capacity within 30 s, then no move for 5 minutes | **Capacity met:** the five minutes used 91, 95, 92, 92 and 89% of the 7 cores. They acknowledged 2.30 million events/s, and the 9 cores had processed 2.68 million. **Quiet missed:** four rounds of moves and a split until 65 s after the limit, and a split at 288 s | The large servers were 84 to 94% busy, around the 85% below which they may take load. A lower threshold would give up the capacity, and a higher one would move more |
 | 6 | A changing hot set and a swing of 4: p99 1 s on 1.3 times the CPU | **Met at a mean of 1.5 million events/s** (peak 2.4 million): p99 394 ms on 1.09 cores, against 404 ms on 1.00 with three fixed partitions. Nothing moved or split | At a peak of 4 million, the last valid run had 1.36 s. A repeat was bound by its generator, for the fixed layout too |
-| 7 | Saturation for each machine at 100 servers: 80% of that at 5 | **Not measured on this design** when this was written; 54% [before it](saturation.md) | Equal ranges make the slowest machine set the rate. With 64 servers or more, only nodes whose tasks use half of their CPU give up load, and on these machines the tunnel takes most of it. [All idle time would give 67%](saturation.md#the-load-balancer) |
+| 7 | Saturation for each machine at 100 servers: 80% of that at 5 | **Missed:** about 40%, as with 9acb93c8 on the same machines. [These runs](#saturation-of-100-servers) ended before their final check | Packets, and not placement: the machines were 85% busy, and their tasks got 11%. All idle time would give under 50% |
 
 The servers of row 5 ran slow code, so that the generator could saturate them. After its load had ended, while the backlog drained, the controller logged one event besides moves and splits, which was not kept.
+
+## Saturation of 100 servers
+
+One-core virtual servers with TLS had one partition of each stage and 6,000 trucks each. 24 load machines with five gateways each offered 100 million events/s to 100 servers, and three offered 7.5 million to five.
+The backlog could not drain, so **no run has its final check**; the live check reported no wrong record. The table has the acknowledged million events/s of the last 40 s of the load, on commit 3efe3e4e.
+
+| | 9acb93c8 | Fixed partitions | Automatic partitions |
+|---|---|---|---|
+| 5 servers, seconds 120 to 160, each figure on its own machines | 2.1, 3.1, 4.1 | 3.4, 3.6, 4.1 | 3.9, 4.0; 2.2 in an earlier run beside the 100 |
+| 100 servers, seconds 140 to 180, one run each on the same machines | 24 | 31 | 31 |
+| For each machine, against the median at 5 | 39% | 44% | 39% |
+
+The first run gave half of what [version 0.1.0 had once reached](scale-0.1.0.md#saturation) without TLS, which looked like a regression. The release was therefore run on these machines, and is no faster: they lost 16 to 22% to their hypervisor.
+
+With fixed partitions, the mean server among 100 spent 11.5% of its core in tasks, 13.4% in the main loop and 5.2% in the optimizing compiler. 35% went to the tunnel and the kernel, 16% was stolen, and 15% idle.
+It made 1,340 socket calls a second for 310,000 events, against 680 for 440,000 among five. Each of the 120 producers talks to every server, so a server gets 270 small batches and sends 390 statuses a second.
+Reaching 80% needs fewer, larger batches for each server; no balancer can do it.
 
 ## Commands
 
@@ -48,6 +65,6 @@ Each is reachable with documented commands, and no split or merge can make it. I
 
 1. Cold code, which costs row 4 and [the returns after a restart](failover-0.1.0.md#against-020). A new server could start with a small piece, and get its share once that has been compiled.
 2. Profile row 2. A child could load its parent's busy keys before the switch.
-3. Row 7: relieve a saturated node among many whose input has long been late, whatever its tasks' share of the CPU. That must not bring back the moves that cold code caused on 400 servers.
+3. Row 7: fewer packets between many producers and each server. Then relieve a saturated node among many, without the moves that cold code caused on 400 servers.
 4. Row 5: require a target's headroom to last longer after each round of moves.
 5. Items 3 to 5 of [load-placement.md](load-placement.md#what-remains-in-order).
