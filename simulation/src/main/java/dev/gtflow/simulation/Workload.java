@@ -72,6 +72,7 @@ final class Workload {
   private long checkCount;
   private boolean hasReaderGroup;
   private boolean hasQueries;
+  private boolean areClientsSuspended;
 
   /** Starts the cluster and the deployment. The clients attach once that has finished. */
   Workload(Simulator simulator, ClusterShape shape) {
@@ -377,8 +378,13 @@ final class Workload {
 
   void resumeInput() {
     inputs.forEach(ProducerInput::resumeInput);
-    Optional.ofNullable(groupMembers).ifPresent(members -> members.setSuspended(false));
-    Optional.ofNullable(queries).ifPresent(clients -> clients.setSuspended(false));
+    setClientsSuspended(false);
+  }
+
+  private void setClientsSuspended(boolean isSuspended) {
+    areClientsSuspended = isSuspended;
+    Optional.ofNullable(groupMembers).ifPresent(members -> members.setSuspended(isSuspended));
+    Optional.ofNullable(queries).ifPresent(clients -> clients.setSuspended(isSuspended));
   }
 
   /** Requires all input, and new lines for every task, to reach every sink's reader in time. */
@@ -389,8 +395,7 @@ final class Workload {
   /** Waits for {@code otherObstacle} to clear, instead of for the running command. */
   void finishInput(Duration timeout, Supplier<Optional<String>> otherObstacle) {
     stopRangeChanges();
-    Optional.ofNullable(groupMembers).ifPresent(members -> members.setSuspended(true));
-    Optional.ofNullable(queries).ifPresent(clients -> clients.setSuspended(true));
+    setClientsSuspended(true);
     inputs.forEach(ProducerInput::finishInput);
     awaitOutput(timeout, otherObstacle);
   }
@@ -483,6 +488,8 @@ final class Workload {
             new GroupMembers(
                 simulator, cluster, history, chooseCompleteSink(simulator.createRandom()));
       }
+      // An idle period may have begun during the deployment.
+      setClientsSuspended(areClientsSuspended);
     }
     // Input that is sent again would hide what a backup lacks.
     if (history.findMissingOutput().isPresent()) {
