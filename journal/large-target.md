@@ -150,7 +150,7 @@ Two further runs at `7718f49b` had a profiler in the servers. Both fell behind a
 
 - **A new JVM compiles for its first 30 s**, on cores that the backlog needs. That explains the stalls after a server is added and after a restart. The restores themselves took 1 to 4 s.
 - **Two servers collect fully every 1.5 s**, and pause for 22% of the time, since queued input is promoted. One of them was saturated, and they held 1.3 of the 1.5 million events/s.
-- **The balancer caused most of the billion case's backlog.** One host withheld one or two cores, so a task left it. A cold task's waits for state count as load, so its new node seemed overloaded in turn: 25 moves in 8 minutes, and after most of those to the slow host the job ran
+- **The balancer caused most of the billion case's backlog.** One host withheld one or two cores, so a task left it. A cold task's waits for state count as load, so its new node seemed overloaded in turn: 25 moves in 8 minutes (the fix's commit message miscounts them), and after most of those to the slow host the job ran
   at a fifth of its rate for 30 to 60 s. A move for load now waits a second for each 12 MiB of the task's state, as a split does, unless its target is unused.
 
 ## 64 servers
@@ -216,7 +216,13 @@ The servers held the fill's 1.7 million events/s, apart from the splits and its 
 The output was therefore 80 s behind before the first fault, and the run gives no stalls. The restart added 70 s to that, and the lost and added server 45 s. Full tolerance returned after 170 s.
 
 **Reconnected gateways.** A producer counted as a backlog from 256 KiB of demand on, which a current gateway of 7 MB/s exceeds at each tick. So it took turns with those that were minutes behind. A backlog now also needs a quarter of the largest recent demand.
-Its own gain is **not shown**: with one server and an outage of 40 s, the others' p99 was 0.81 and 0.47 s without the change, and 0.49 s twice with it.
+Its own gain is **not shown**: with one server and an outage of 40 s, the others' p99 was 0.81 and 0.47 s without the change, and 0.49 s twice with it. In the routine case on the idle machine, the others' p99 was 3.2 s with it.
+That miss was not profiled, and the earlier 14.5 s was measured on three machines, so the two give no ratio.
+
+**Faults in the routine case**, at `83dd072c` with `--warmup 40 --duration 255 --fault disk_loss,cold_restart,upgrade,double --fault-target window --fault-interval 70 --fault-duration 30`, are on the performance page. The host delayed that machine by 0.8 cores on average.
+
+Not repeated since about `fb4df7f6`: with a tenth of the state, the stall, the p99 and the CPU time were lower by factors of 1.1, 1.2 and **1.8** (target 1.5). Three machines recovered from a power loss at 250 million events in 25 s.
+In the routine case they had 400,000 events per CPU-second, a p99 of 5 s, and stalls of 3 s for a lost server, 21 s for an added one and 42 s for a restart of all.
 
 ## What remains, in order
 
