@@ -44,6 +44,7 @@ final class OpenRequests {
   static final class Progress {
     private Request request;
     private int openTaskCount;
+    private boolean isRerouted;
 
     private Progress(Request request) {
       this.request = request;
@@ -51,6 +52,10 @@ final class OpenRequests {
 
     void addTask() {
       openTaskCount++;
+    }
+
+    void markRerouted() {
+      isRerouted = true;
     }
 
     long getRelayEndSequence() {
@@ -74,10 +79,11 @@ final class OpenRequests {
   private final Set<Progress> inheritedRequests = new LinkedHashSet<>();
 
   /**
-   * Repeats that had no missing record. Each counts as unfinished until its change of the missing
-   * records is durable, because a successor would otherwise ask for its records again.
+   * Each of these counts as unfinished until its end is durable, because a successor would
+   * otherwise ask for its records again: a repeat that had no missing record, and a rerouted
+   * request, since a child range that got none of its records never passes its numbers.
    */
-  private final List<Progress> emptyRequests = new ArrayList<>();
+  private final List<Progress> endingRequests = new ArrayList<>();
 
   private Section changes = createEmptySection();
   private long nextRelaySequence;
@@ -140,7 +146,7 @@ final class OpenRequests {
                 changeMissingRecords(producerId, missing.removeBefore(records.endSequence())));
     Progress progress = new Progress(new Request(nextRelaySequence, producerId, records));
     if (isEmpty) {
-      emptyRequests.add(progress);
+      endingRequests.add(progress);
     } else {
       requestsBySequence.put(nextRelaySequence, progress);
       changes.requests().add(progress.request);
@@ -154,6 +160,11 @@ final class OpenRequests {
     if (--progress.openTaskCount == 0) {
       removeRequest(progress);
     }
+  }
+
+  /** Returns whether a request ends only with the next checkpoint. */
+  boolean awaitsCheckpoint() {
+    return !endingRequests.isEmpty();
   }
 
   void addMissingRecords(String producerId, RecordSet lost) {
@@ -204,8 +215,8 @@ final class OpenRequests {
 
   /** Returns the action for when the changes so far are durable. */
   Runnable takeDurabilityAction() {
-    List<Progress> written = List.copyOf(emptyRequests);
-    emptyRequests.clear();
+    List<Progress> written = List.copyOf(endingRequests);
+    endingRequests.clear();
     return () -> written.forEach(this::finishRequest);
   }
 
@@ -271,7 +282,11 @@ final class OpenRequests {
   private void removeRequest(Progress progress) {
     requestsBySequence.remove(progress.request.relaySequence());
     changes.finishedSequences().add(progress.request.relaySequence());
-    finishRequest(progress);
+    if (progress.isRerouted) {
+      endingRequests.add(progress);
+    } else {
+      finishRequest(progress);
+    }
   }
 
   private void finishRequest(Progress finished) {

@@ -42,7 +42,7 @@ final class RelayQueues {
     /** Earlier results of {@link #selectIndexes} are invalid. */
     void onNewRanges();
 
-    /** Rerouted records wait for {@link #takeNewBatches}. */
+    /** Rerouted records, or the ends of their requests, wait for a checkpoint. */
     void onRerouted();
 
     void onFailure(RequestException failure);
@@ -264,6 +264,7 @@ final class RelayQueues {
     discarded.forEach(queue -> records.addAll(queue.listRecords()));
     records.sort(Comparator.comparingLong(QueuedRecord::sequence));
     for (QueuedRecord each : records) {
+      each.request().markRerouted();
       if (each.sequence() >= stored.getValue(each.routingHash()).sequence()) {
         getQueue(each.routingHash())
             .addRecord(each.sequence(), each.routingHash(), each.record(), each.request());
@@ -272,11 +273,19 @@ final class RelayQueues {
       }
     }
     discarded.forEach(queue -> queue.acknowledgeRecords(Long.MAX_VALUE, requests::finishTask));
+    requestCheckpointIfAwaited();
+  }
+
+  private void requestCheckpointIfAwaited() {
+    if (requests.awaitsCheckpoint()) {
+      listener.onRerouted();
+    }
   }
 
   private void acknowledgeRecords(PartitionQueue queue, long sequence) {
     long previousBytes = queue.getByteCount();
     queue.acknowledgeRecords(sequence, requests::finishTask);
+    requestCheckpointIfAwaited();
     if (queue.getByteCount() < previousBytes) {
       memory.releaseBytes(previousBytes - queue.getByteCount());
       listener.onCapacity();
