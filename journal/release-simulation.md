@@ -42,6 +42,9 @@ The Iceberg connector is not simulated: its library blocks on real files and thr
 On 83dd072c, all 217 mutations were detected: 215 in one run of 801 s on 12 shared cores, and the two that had just been recorded in another.
 Before that commit, about 700 new seeds on the day's commits had no wrong or lost record.
 
+Two batches of new seeds, from 11000000 and from 11010000, ran on the product code of 83dd072c, and shared the machine with the slow tests. When this was written, about 2,000 had passed, and 6 had failed:
+four are in the table above, and two are [open findings](open-findings.md#from-the-seeds-of-release-020). None had a lost or wrong record. The goal of 5,000 had not been reached, and the fix of rerouted requests came later; 60 seeds with splits and merges passed with it.
+
 ## Where a seed's time goes
 
 The profile of a batch is flat. The sum of a simulated disk's file sizes took 8%, and is now kept up to date. No other method took over 3%.
