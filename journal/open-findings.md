@@ -42,9 +42,8 @@ Seeds are for `simulation/simulate SEED` on commit c40b76b4, where 698 of 700 se
 
 ## From the seeds of release 0.2.0
 
-Neither has a lost or wrong record. [The results](release-simulation.md#results) name the other failures.
+This has no lost or wrong record. [The results](release-simulation.md#results) name the other failures.
 
 | Finding | Evidence |
 |---|---|
-| A query can fail with `task_not_processing` instead of being retried, while a new task refuses an upgrade whose keys cannot be checked | Seed 11001321 on 83dd072c |
 | In a restored cluster of 4 servers and 12 workers, a chained job's output missed the limit of 30 s after a power loss and a destroyed machine. The election took 12 s, mostly the wait for witnesses, and the failover 4 s; the rest is unexplained | Seed 11010267 on 83dd072c, with the simulation's later wait for a restored repartitioning |

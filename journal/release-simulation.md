@@ -33,6 +33,7 @@ The Iceberg connector is not simulated: its library blocks on real files and thr
 | Seeds 11000396 and 11000662 on 83dd072c: `concurrent_change` directly after a restore | The backup was cut between two steps of a repartitioning, which the restored job continued | The refusal is right, so the simulation now requires that repartitioning to end first. Making the cut wait instead never finished, because a backup holds range changes |
 | Seed 11000987 on 83dd072c: disks grew in an idle period | The period began during the deployment, so the reader group that started later kept changing its members, which is input | Clients that start in an idle period are suspended too. The limit is unchanged |
 | Seed 11001239 on 83dd072c: after a power loss, HTTP reported a gap in acknowledged records | **A bug**, although no record was lost. A split had rerouted a request, and one child got none of its records, so its position never passed them. The request's end was not yet durable, and the next relay task took that child's part for missing | A rerouted request is acknowledged only when its end is durable, at the cost of one checkpoint |
+| Seed 11001321 on 83dd072c: a query got `task_not_processing` | **A bug** that the stricter check found. A task that refused an upgrade in place reported its suspension, which the rollback ends | Queries are retried until an upgrade has committed or failed. Only that seed showed it; it has no test of its own |
 | `job resume` returned without the error of a record that fails again, in 2 of 8 seeds | It returned once the task had restored, which can precede the sender's resend | A resume of a running job checks again after 1 s. A first fix did so only for suspensions in the metadata, which lacks those for a class that does not load |
 | `FatalJobCodeTest`: no status for 10 s | Only the handler of a collection's notification released the heap's reserve early, and it must allocate. With one core shared with six busy loops, 14 further full collections passed first, and 2 of 3 cases failed | Tasks make that check themselves after each collection. All 3 cases then passed under the same load, with 13 to 16 full collections each; with two busy loops they had needed 18 to 39. One run each |
 | `OverloadTest` without fusion: a failover at a load average of 75 | Probably a collection. On three shared cores the test passed, but one of its 59 full collections took 2.4 s, and the failure timeout is 2 s. The failed run's logs are gone | No change: a node that pauses for that long is meant to lose its tasks. The slow tests need idle cores |
@@ -43,7 +44,7 @@ On 83dd072c, all 217 mutations were detected: 215 in one run of 801 s on 12 shar
 Before that commit, about 700 new seeds on the day's commits had no wrong or lost record.
 
 Two batches of new seeds, from 11000000 and from 11010000, ran on the product code of 83dd072c, and shared the machine with the slow tests. When this was written, about 2,000 had passed, and 6 had failed:
-four are in the table above, and two are [open findings](open-findings.md#from-the-seeds-of-release-020). None had a lost or wrong record. The goal of 5,000 had not been reached, and the fix of rerouted requests came later; 60 seeds with splits and merges passed with it.
+five are in the table above, and one is an [open finding](open-findings.md#from-the-seeds-of-release-020). None had a lost or wrong record. The goal of 5,000 had not been reached, and the fixes of rerouted requests and of queries came later; 60 seeds with splits and merges passed with the first.
 
 ## Where a seed's time goes
 

@@ -87,7 +87,7 @@ public final class Task implements TaskContext, ChannelContext {
     monitor = new TaskMonitor(spec, loop.nowNanos());
     epoch = new TaskEpoch(spec, services, host, loop, monitor, lifecycle);
     failures = new TaskFailureHandler(epoch, this::reportSuspension);
-    queries = new TaskQueries(spec, loop, () -> getOpenChain().getQueryTarget());
+    queries = new TaskQueries(spec, loop, this::getQueryTarget);
     ports = new ChainPorts(spec, services, this, new InputCutoff(this, epoch));
     channels = ports.getChannels();
     closure = new TaskClosure(epoch, parts, ports);
@@ -395,6 +395,14 @@ public final class Task implements TaskContext, ChannelContext {
   }
 
   /** Throws the error for a client unless the stages run and no reconfiguration pauses them. */
+  /** A task that refuses an upgrade is suspended only until the rollback, so a query may retry. */
+  private TaskQueries.Target getQueryTarget() {
+    if (!lifecycle.getPhase().mayCommit()) {
+      throw TaskErrors.createUnavailableError(spec.id(), "is being reconfigured");
+    }
+    return getOpenChain().getQueryTarget();
+  }
+
   private ChainDriver getOpenChain() {
     ChainDriver chain =
         parts
