@@ -4,7 +4,7 @@
 
 **Problem.** After `7718f49b`, the classes of tasks, chains and the state store were refactored. Task-level state got typed keys, backlogs began to displace cached keys, hedged reads got a budget, and a client's broken link got a longer wait.
 
-**Result.** No history had a lost, repeated, reordered or wrong record. The last eleven ran on `83dd072c`.
+**Result.** No history had a lost, repeated, reordered or wrong record. Eleven ran on `83dd072c`, and two more, with 252,000 inputs and 431 range changes, on `5201b545`, after the last fixes.
 
 ## Promises
 

@@ -3,7 +3,10 @@
 **One of the targets is met: a node's throughput.** The fleet job takes less CPU time than in `9acb93c8` in each run side by side, in both forms, but its efficiency is 5.1 times that of Kafka with Flink where 12 was the aim.
 
 **Method.** `bench/measure` on a 32-core AMD EPYC virtual machine with no other user, JDK 17, revision `92805139` (`792ecafc` for the unfused, output and latency rows). Every run was exact. Clusters that run at once slow each other, so their absolute times are high.
-The revisions were not alternated alone on the machine. When that was last done, `41eeaed5` gave 2.38 million events per CPU-second against 2.42 for `9acb93c8`, which is within the noise.
+Alone on such a machine, alternating with `gtflow bench --warmup 70 --duration 20`, `4ef17f18` gave 2.54, 2.08 and 2.46 million events per CPU-second, and `9acb93c8` 2.50, 1.49 and 2.61. The hypervisor disturbed the second pair. So the two are equal within the noise.
+
+The same pairs then ran `--trucks 3000000 --window-ms 500000 --warmup 35 --duration 20 --fault kill --fault-duration 8`, all exact. **There the new store is worse.** The longest latency after the kill was 4.6, 5.2 and 6.6 s, against 4.3 s in both undisturbed runs
+of `9acb93c8`, and after the node's return 4.1, 1.3 and 2.3 s, against 0.5 and 0.6. Before the kill, each run had a five-second p99 of 1.1 to 2.3 s, probably at a flush, against 0.34 s. The share of the longer log tail (`8ab979ca`) in that was not isolated.
 
 ## Every target
 
@@ -82,7 +85,7 @@ The backlog then drains at about twice the input rate. Each figure is one run of
 
 ## What remains, in order
 
-1. Alternate with `9acb93c8` alone on a machine, also with 3 million trucks and a kill. Repeat the unfused cold start on JDK 25, with a collection log.
+1. Find why 3 million trucks have latency peaks, and stall longer than on `9acb93c8`. Repeat the unfused cold start on JDK 25, with a collection log.
 2. Measure the unfused job on nine servers, and 10,000 gateways with [higher thresholds for I/O loops](io-loops.md).
 3. Fewer threads in a commit, for latency targets; fewer logged bytes, for unfused jobs.
 4. The lists in [record-path.md](record-path.md#what-remains-in-order) and [compiled-chains.md](compiled-chains.md#what-remains-in-order).

@@ -394,7 +394,6 @@ public final class Task implements TaskContext, ChannelContext {
     return queries;
   }
 
-  /** Throws the error for a client unless the stages run and no reconfiguration pauses them. */
   /** A task that refuses an upgrade is suspended only until the rollback, so a query may retry. */
   private TaskQueries.Target getQueryTarget() {
     if (!lifecycle.getPhase().mayCommit()) {
@@ -403,6 +402,7 @@ public final class Task implements TaskContext, ChannelContext {
     return getOpenChain().getQueryTarget();
   }
 
+  /** Throws the error for a client unless the stages run and no reconfiguration pauses them. */
   private ChainDriver getOpenChain() {
     ChainDriver chain =
         parts
