@@ -134,11 +134,14 @@ final class GroupMembers {
       ClusterConnection connection = cluster.connect(process);
       RouteWatcher routes = connection.watchRoutes(job.getJobName());
       Futures.onCompletion(
-          routes.whenEndpointResolved(group.sinkName()),
-          (resolved, cause) -> {
+          routes
+              .whenEndpointResolved(group.sinkName())
+              .thenApply(
+                  resolved ->
+                      new AsyncGroupReader(routes, job.getJobName(), group, GroupOptions.FOLLOW)),
+          (reader, cause) -> {
             if (cause == null) {
-              pollBatches(
-                  new AsyncGroupReader(routes, job.getJobName(), group, GroupOptions.FOLLOW));
+              pollBatches(reader);
             } else {
               loop.execute(() -> restartProcess(RequestException.from(cause), connection));
             }
