@@ -224,8 +224,8 @@ add_mutation load_omits_conversion Conversions \
   'schemaNumber == steps.size()' 'true'
 
 use_cluster_seeds --jobs GENERATED --faults CODE_CHANGE
-add_mutation query_fails_during_import TaskQueries \
-  'spec.job().state() == JobState.IMPORTING' 'false'
+add_mutation query_fails_during_import Task \
+  'throw TaskErrors.createUnavailableError(spec.id(), "is being reconfigured");' 'throw createNotProcessingError();'
 use_cluster_seeds --jobs EVENT_TIME
 add_mutation query_of_event_time_uses_old_version DurableReader \
   '.getNumber() <= store.getLog()' '.getNumber() < store.getLog()'
