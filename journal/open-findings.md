@@ -42,8 +42,10 @@ Seeds are for `simulation/simulate SEED` on commit c40b76b4, where 698 of 700 se
 
 ## From the seeds of release 0.2.0
 
-This has no lost or wrong record. [The results](release-simulation.md#results) name the other failures.
+None has a lost or wrong record. [The results](release-simulation.md#results) name the other failures.
 
 | Finding | Evidence |
 |---|---|
 | In a restored cluster of 4 servers and 12 workers, a chained job's output missed the limit of 30 s after a power loss and a destroyed machine. The election took 12 s, mostly the wait for witnesses, and the failover 4 s; the rest is unexplained | Seed 11010267 on 83dd072c, with the simulation's later wait for a restored repartitioning |
+| An upgrade is unfinished after 60 s. In the traced seed it never began, while ranges changed without a break; unlike a backup, an upgrade does not hold them. That cause is not confirmed | Seeds 12000264 and, not traced, 12000546 on 5201b545 |
+| The heap of a server with a hung disk grows by about 2.4 KB/s without input, under chained jobs with a retention of 1 ms | Seed 12000730 on 5201b545 |

@@ -28,7 +28,7 @@ The Iceberg connector is not simulated: its library blocks on real files and thr
 
 | Failure | Cause | Outcome |
 |---|---|---|
-| Seed 10000069 on 7718f49b: a reader group stopped | Its only member had started while all servers had empty volumes, and the simulation ignored its `unknown_job` | That member now exits and restarts. Any other failure to start is a violation |
+| Seed 10000069 on 7718f49b: a reader group stopped | Its only member had started while all servers had empty volumes, and the simulation ignored its `unknown_job` | That member now exits and restarts. Any other failure to start is a violation. The first fix never ran, which seed 11010643 showed |
 | A split seemed never to end, in a seed that the mutation check ran without a mutation | The simulation read the metadata of a paused former controller | It takes the leader of the latest term |
 | Seeds 11000396 and 11000662 on 83dd072c: `concurrent_change` directly after a restore | The backup was cut between two steps of a repartitioning, which the restored job continued | The refusal is right, so the simulation now requires that repartitioning to end first. Making the cut wait instead never finished, because a backup holds range changes |
 | Seed 11000987 on 83dd072c: disks grew in an idle period | The period began during the deployment, so the reader group that started later kept changing its members, which is input | Clients that start in an idle period are suspended too. The limit is unchanged |
@@ -43,8 +43,15 @@ The Iceberg connector is not simulated: its library blocks on real files and thr
 On 83dd072c, all 217 mutations were detected: 215 in one run of 801 s on 12 shared cores, and the two that had just been recorded in another.
 Before that commit, about 700 new seeds on the day's commits had no wrong or lost record.
 
-Two batches of new seeds, from 11000000 and from 11010000, ran on the product code of 83dd072c, and shared the machine with the slow tests. When this was written, about 2,000 had passed, and 6 had failed:
-five are in the table above, and one is an [open finding](open-findings.md#from-the-seeds-of-release-020). None had a lost or wrong record. The goal of 5,000 had not been reached, and the fixes of rerouted requests and of queries came later; 60 seeds with splits and merges passed with the first.
+On 5201b545, 216 were detected. The fix of queries had masked `query_fails_during_import`, which now mutates that fix, and is detected by seed 1.
+
+| Product code | First seeds | Passed | Failed |
+|---|---|---|---|
+| 83dd072c | 11000000, 11010000 | 2,836 | 8: five errors of the simulation, two fixed bugs, one open finding |
+| 5201b545 | 12000000 | 2,001 | 3, all open |
+
+Each batch reached every feature, and was ended with some seeds unfinished, so the goal of 5,000 on the final code was not reached. None had a lost or wrong record.
+The table above has the failures that were explained, and [open findings](open-findings.md#from-the-seeds-of-release-020) the others.
 
 ## Where a seed's time goes
 
